@@ -129,6 +129,10 @@ final class Coordinator {
         return loads.reserve(request);
     }
 
+    CompletableFuture<Boolean> isLoading(CommitPoint point) {
+        return CompletableFuture.completedFuture(term.ledger().isUnpublishedLargeLoad(point));
+    }
+
     CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
         return loads.route(request);
     }

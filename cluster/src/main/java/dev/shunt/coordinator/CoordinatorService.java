@@ -60,6 +60,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.RESERVE,
                 (_, request) -> loop.submit(() -> current().reserve(request)));
         transport.serve(
+                ToCoordinator.IS_LOADING,
+                (_, point) -> loop.submit(() -> current().isLoading(point)));
+        transport.serve(
                 ToCoordinator.ROUTES,
                 (_, request) -> loop.submit(() -> current().route(request)));
         transport.serve(

@@ -75,7 +75,7 @@ public final class Gateway implements Database, Worker.Readers {
         coordinator = new CoordinatorLink(transport);
         keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), shape);
         layouts = new LayoutCache(coordinator);
-        writes = new WriteSender(incarnation, coordinator);
+        writes = new WriteSender(incarnation, coordinator, () -> shape.get().featureLevel(), CoordinatorLink.PATIENCE);
         loads = new Loads(
                 new ThreadLoop("loads"),
                 loadFiles,

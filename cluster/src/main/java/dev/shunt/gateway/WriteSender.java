@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
 final class WriteSender {
@@ -34,13 +35,20 @@ final class WriteSender {
 
     private static final Duration PATIENCE_UNTIL_VISIBLE = Duration.ofMinutes(10);
 
+    private static final int LEVEL_THAT_TELLS_OF_LOADS = 2;
+
     private final long gateway;
     private final CoordinatorLink coordinator;
+    private final IntSupplier featureLevel;
+    private final Duration failover;
     private final Map<Catalog.Writable, Long> fingerprints = new ConcurrentHashMap<>();
     private final TreeSet<Long> open = new TreeSet<>();
     private long lastSequence;
 
-    WriteSender(long gateway, CoordinatorLink coordinator) {
+    /** {@code failover} is how long a committed load waits for a new coordinator. */
+    WriteSender(long gateway, CoordinatorLink coordinator, IntSupplier featureLevel, Duration failover) {
+        this.featureLevel = featureLevel;
+        this.failover = failover;
         this.gateway = gateway;
         this.coordinator = coordinator;
     }
@@ -62,7 +70,9 @@ final class WriteSender {
         Outcome outcome = deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load));
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point)
-                && (reserved || rows >= Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE)) {
+                && (reserved
+                        || rows >= Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE
+                        || (load.isPresent() && isLoading(point)))) {
             awaitVisible(point);
         }
         return outcome;
@@ -72,19 +82,33 @@ final class WriteSender {
         Write.checkSize(change, Write.MAX_RESTORED_ROW_BYTES);
     }
 
+    /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */
+    private boolean isLoading(CommitPoint point) {
+        try {
+            return featureLevel.getAsInt() >= LEVEL_THAT_TELLS_OF_LOADS
+                    && coordinator.ask(ToCoordinator.IS_LOADING, point, failover);
+        } catch (SqlException _) {
+            // It is committed all the same.
+            return false;
+        }
+    }
+
     /** If this ends early, the write is committed all the same, and the client must hear that. */
     private void awaitVisible(CommitPoint point) {
         long deadline = System.nanoTime() + PATIENCE_UNTIL_VISIBLE.toNanos();
+        boolean wasInTouch;
         do {
+            // A long wait uses up a try's patience, so the loss of the coordinator must be given a try of its own.
+            wasInTouch = coordinator.isInTouch();
             try {
-                var _ = coordinator.ask(ToCoordinator.FRONTIER, new ToCoordinator.FindFrontier(point, false));
+                var _ = coordinator.ask(ToCoordinator.FRONTIER, new ToCoordinator.FindFrontier(point, false), failover);
                 return;
             } catch (SqlException e) {
                 if (e.state() != SqlState.CLUSTER_UNAVAILABLE) {
                     return;
                 }
             }
-        } while (coordinator.isInTouch() && System.nanoTime() - deadline < 0);
+        } while ((wasInTouch || coordinator.isInTouch()) && System.nanoTime() - deadline < 0);
     }
 
     private Outcome deliver(Write write, WritePart.Conditions conditions) {

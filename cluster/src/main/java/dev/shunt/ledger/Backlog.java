@@ -6,7 +6,9 @@ import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The committed writes that no checkpoint holds yet, in order. A commit point counts these pieces. */
@@ -31,6 +33,10 @@ final class Backlog {
     static final Saved EMPTY = new Saved(0, new Piece(Portion.EMPTY, true, Optional.empty(), 0, 0, 0), List.of());
 
     private final List<Piece> pieces;
+
+    /** The rows that large loads' slices have brought, by where each ends. It only guides the pace, and so is not saved. */
+    private final NavigableMap<Long, Long> largeLoadRows = new TreeMap<>();
+
     private long start;
     private Piece beforeStart;
 
@@ -60,7 +66,27 @@ final class Backlog {
                 last.totalBytes + writes.bytes()));
     }
 
+    void addOfLargeLoad(Portion writes, Optional<LoadInProgress> load) {
+        add(writes, true, load);
+        if (!writes.files().isEmpty()) {
+            largeLoadRows.put(end().position(), writes.filedRows());
+        }
+    }
+
+    /** The part of {@link #filedRowsAfter} that is of large loads, up to the second point. */
+    long largeLoadRowsBetween(CommitPoint from, CommitPoint to) {
+        return largeLoadRows.subMap(from.position(), false, to.position(), true).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** The large load that is unfinished at a point. Empty also if that has been trimmed, or is yet to come. */
+    Optional<LoadInProgress> loadAt(CommitPoint point) {
+        return point.position() >= start && end().covers(point) ? endingAt(point).load : Optional.empty();
+    }
+
     void trimTo(CommitPoint point) {
+        largeLoadRows.headMap(point.position(), true).clear();
         beforeStart = endingAt(point);
         pieces.subList(0, (int) (point.position() - start)).clear();
         start = point.position();
@@ -109,10 +135,12 @@ final class Backlog {
             count = whole;
             last = ahead.get(count - 1);
         }
+        var end = new CommitPoint(from.position() + count);
         return Optional.of(new Stretch(
                 ahead.subList(0, count).stream().map(Piece::writes).toList(),
                 last.totalRows - first.totalRows,
-                new CommitPoint(from.position() + count),
+                largeLoadRowsBetween(from, end),
+                end,
                 last.endsTransaction,
                 last.load));
     }

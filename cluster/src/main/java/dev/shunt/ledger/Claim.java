@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import java.util.Map;
@@ -19,6 +20,16 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
 
     public Claim waitingFor(Map<Long, String> migrations) {
         return new Claim(footprint, builds, stopsViews, migrations);
+    }
+
+    /** A build can end only after a large load, so during one no budget can be judged, and no view should stop. */
+    boolean waitsForLoads(PlanRequest request) {
+        return stopsViews
+                || (builds
+                        && request.options()
+                                .budget()
+                                .filter(budget -> !budget.isUnlimited())
+                                .isPresent());
     }
 
     /** Why it cannot begin yet. One that has swapped is in nobody's way, as plans are made from the version that it made. */

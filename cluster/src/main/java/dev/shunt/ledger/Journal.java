@@ -187,15 +187,26 @@ public record Journal(
 
     /** Every migration that is remembered: those that have ended, in that order, then the running, then the queued. */
     public List<MigrationReport> reports(long nowMillis) {
+        return reports(nowMillis, false);
+    }
+
+    /** The same, with the word that some wait for a large load, if one is under way. */
+    public List<MigrationReport> reports(long nowMillis, boolean loading) {
         var reports = new ArrayList<>(history.reports());
         running.forEach(current -> reports.add(current.report(nowMillis)));
-        reports.addAll(queuedReports(nowMillis));
+        reports.addAll(queuedReports(nowMillis, loading));
         return reports;
     }
 
-    public List<MigrationReport> queuedReports(long nowMillis) {
+    public List<MigrationReport> queuedReports(long nowMillis, boolean loading) {
         return queue.entries().stream()
-                .map(entry -> entry.report(Phase.QUEUED, "", blockersOf(entry.id(), entry.claim()), nowMillis))
+                .map(entry -> {
+                    var blockers = new ArrayList<>(blockersOf(entry.id(), entry.claim()));
+                    if (loading && entry.claim().waitsForLoads(entry.request())) {
+                        blockers.add(Blocker.LARGE_LOAD);
+                    }
+                    return entry.report(Phase.QUEUED, "", blockers, nowMillis);
+                })
                 .toList();
     }
 

@@ -142,7 +142,7 @@ final class LargeLoad {
                 || queuedBytes > mostBytes;
     }
 
-    /** Files cannot be divided, so another load must go ahead whole, or wait here whole and so be of these tables only. */
+    /** Files cannot be divided by key, so another load must go ahead whole, or wait here whole and so be of these tables only. */
     boolean canBeFollowedBy(LoadManifest other) {
         return !overlaps(other) || progress.tables().containsAll(other.keys().tables());
     }
@@ -176,8 +176,15 @@ final class LargeLoad {
         return List.of(Portion.EMPTY);
     }
 
-    Portion release() {
+    /** Gives what is next, or about so many rows of it if it is a slice with more. */
+    Portion release(long mostRows) {
         Portion next = queue.remove();
+        Optional<Portion.Halves> halves = next.divide(mostRows);
+        if (halves.isPresent()) {
+            next = halves.get().first();
+            queue.addFirst(halves.get().rest());
+            queuedBytes += halves.get().rest().bytes();
+        }
         queuedRows -= next.rows();
         queuedBytes -= next.bytes();
         releasedRows += next.rows();

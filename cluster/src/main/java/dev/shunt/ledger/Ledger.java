@@ -1,6 +1,8 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.ClockTables;
+import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
@@ -15,6 +17,7 @@ import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
@@ -115,11 +118,29 @@ public final class Ledger implements LogApplier {
         return transactions.largeLoad().isPresent();
     }
 
+    /** The one that has yet to enter the backlog whole. */
+    public synchronized Optional<LoadInProgress> largeLoad() {
+        return transactions.largeLoad().flatMap(LargeLoad::progress);
+    }
+
     /** It may have entered the backlog whole. */
     public synchronized boolean hasUnpublishedLargeLoad() {
         return hasLargeLoad()
                 || interim.isPresent()
                 || transactions.backlog().hasLargeLoadAfter(state.published().point());
+    }
+
+    /** What a migration must wait for besides other migrations. */
+    public List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
+        return claim.waitsForLoads(request) && hasUnpublishedLargeLoad() ? List.of(Blocker.LARGE_LOAD) : List.of();
+    }
+
+    /** Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. */
+    public boolean hasMigrationWaitingForLoads() {
+        Journal journal = state.journal();
+        return journal.queue().entries().stream()
+                .anyMatch(entry -> entry.claim().waitsForLoads(entry.request())
+                        && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
     }
 
     public synchronized boolean canAdvanceLoad() {
@@ -140,13 +161,14 @@ public final class Ledger implements LogApplier {
      * Whether a large load keeps this part from being taken now, though others may be.
      *
      * @param largeRows as in {@link Step.AcceptWrites}
+     * @param slackRows how many may wait behind the load before it has moved
      * @param mostBytes what the writes that wait behind the load may take
      */
-    public synchronized boolean holdsBack(WritePart part, long largeRows, long mostBytes) {
+    public synchronized boolean holdsBack(WritePart part, long largeRows, long slackRows, long mostBytes) {
         return transactions.mustWait(part, largeRows)
                 || transactions
                         .largeLoad()
-                        .filter(load -> load.isFull(largeRows, mostBytes) && !transactions.hasReserved(part))
+                        .filter(load -> load.isFull(slackRows, mostBytes) && !transactions.hasReserved(part))
                         .flatMap(LargeLoad::progress)
                         .filter(load -> part.commitIf().stream()
                                 .flatMapToLong(conditions -> Arrays.stream(conditions.tables()))
@@ -205,6 +227,22 @@ public final class Ledger implements LogApplier {
         return transactions.backlog().filedRowsAfter(latest().point());
     }
 
+    /** The part of {@link #unpublishedFiledRows} that is of large loads. */
+    public synchronized long unpublishedLargeLoadRows() {
+        return transactions.backlog().largeLoadRowsBetween(latest().point(), committed());
+    }
+
+    /** Whether the transaction that was committed at this point is a large load that cannot be read yet. */
+    public synchronized boolean isUnpublishedLargeLoad(CommitPoint point) {
+        CommitPoint checkpointed = state.checkpoint().point();
+        return !state.published().point().covers(point)
+                && transactions
+                        .backlog()
+                        .loadAt(Collections.max(List.of(point, checkpointed)))
+                        .filter(load -> load.from().position() + 1 == point.position())
+                        .isPresent();
+    }
+
     public synchronized List<Long> openLoads() {
         return transactions.loads().save().open();
     }
@@ -220,7 +258,7 @@ public final class Ledger implements LogApplier {
 
     /** Those of the committed loads that no checkpoint holds. */
     public synchronized List<LoadFile> files() {
-        return transactions.files().toList();
+        return transactions.files().distinct().toList();
     }
 
     /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
@@ -291,8 +329,8 @@ public final class Ledger implements LogApplier {
                         parts.stream()
                                 .map(part -> transactions.accept(part, writableTables(), this::isDurable, largeRows))
                                 .toList());
-            case Step.AdvanceLoad(long rows) -> {
-                transactions.advanceLoad(rows);
+            case Step.AdvanceLoad(long rows, Optional<Boolean> dividing) -> {
+                transactions.advanceLoad(rows, dividing.orElse(false));
                 yield Verdict.APPLIED;
             }
             case Step.ReserveLoad step -> transactions.reserve(step) ? Verdict.APPLIED : Verdict.VOID;
@@ -346,12 +384,19 @@ public final class Ledger implements LogApplier {
         return Verdict.APPLIED;
     }
 
-    /** A rebuild stops views at the end of the log, which must then not be in the middle of a load. */
+    /**
+     * A rebuild stops views at the end of the log, which must then not be in the middle of a load. So one that a load has
+     * overtaken since its admission is void, and will be queued. Nodes of level 1 let the rest of the load in instead.
+     */
     private Verdict begin(Step.BeginMigration step) {
         if (step.migration().plan().rebuild().isPresent()
                 && state.journal().begin(step, committed()).isPresent()) {
+            if (hasLargeLoad()
+                    && state.shape().filter(shape -> shape.featureLevel() > 1).isPresent()) {
+                return Verdict.VOID;
+            }
             transactions.reservingLoad().ifPresent(transactions::abandonLoad);
-            transactions.advanceLoad(Long.MAX_VALUE);
+            transactions.advanceLoad(Long.MAX_VALUE, false);
         }
         return moveTo(state.journal().begin(step, committed()).map(state::journalled));
     }

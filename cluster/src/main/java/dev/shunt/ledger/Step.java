@@ -13,6 +13,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.value.Since;
 import java.util.List;
+import java.util.Optional;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
 public sealed interface Step {
@@ -29,8 +30,16 @@ public sealed interface Step {
     /** Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds. */
     record ReserveLoad(long load, List<KeyBounds> bounds) implements Step {}
 
-    /** Lets so many more rows of the large load into the backlog, if there still is one. */
-    record AdvanceLoad(long rows) implements Step {}
+    /**
+     * Lets so many more rows of the large load into the backlog, if there still is one.
+     *
+     * @param dividing true if a slice that has more is divided; otherwise it enters whole
+     */
+    record AdvanceLoad(long rows, @Since(2) Optional<Boolean> dividing) implements Step {
+        public AdvanceLoad(long rows) {
+            this(rows, Optional.empty());
+        }
+    }
 
     record PublishInterim(Interim interim, long atMillis) implements Step {}
 

@@ -93,18 +93,18 @@ final class Transactions {
         return largeLoad;
     }
 
-    /** Those of the committed loads that no checkpoint holds, each load's in order. */
+    /** Those of the committed loads that no checkpoint holds, each load's in order. One that is divided comes again for each part. */
     Stream<LoadFile> files() {
         return Stream.concat(backlog.files(), largeLoad.stream().flatMap(LargeLoad::files));
     }
 
-    /** Moves at least so many rows of the large load into the backlog, or all that are left. */
-    void advanceLoad(long rows) {
+    /** Moves about so many rows of the large load into the backlog, or all that are left. */
+    void advanceLoad(long rows, boolean dividing) {
         for (long moved = 0; moved < rows && canAdvanceLoad(); ) {
-            Portion next = largeLoad.get().release();
-            moved += next.rows();
+            Portion next = largeLoad.get().release(dividing ? rows - moved : Long.MAX_VALUE);
+            moved += next.range().map(range -> range.to() - range.from()).orElse(next.rows());
             largeLoad = largeLoad.filter(load -> load.progress().isPresent());
-            backlog.add(next, true, loadInProgress());
+            backlog.addOfLargeLoad(next, loadInProgress());
         }
     }
 

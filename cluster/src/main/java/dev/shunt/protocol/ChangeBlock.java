@@ -32,6 +32,22 @@ public record ChangeBlock(byte[] bytes, int rows) {
         }
     }
 
+    /** The changes from the one with the first index up to that with the second. */
+    public ChangeBlock between(int from, int to) {
+        var input = ByteBuffer.wrap(bytes);
+        int start = skipChanges(input, from);
+        return new ChangeBlock(Arrays.copyOfRange(bytes, start, skipChanges(input, to - from)), to - from);
+    }
+
+    private static int skipChanges(ByteBuffer input, int count) {
+        for (int i = 0; i < count; i++) {
+            input.getInt();
+            skipArray(input);
+            skipArray(input);
+        }
+        return input.position();
+    }
+
     private static int skipArray(ByteBuffer input) {
         int length = Objects.checkIndex(input.getInt(), input.remaining() + 1);
         input.position(input.position() + length);

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /**
  * Stands in the log for the rows of a load.
  *
- * @param slices in order; an epoch takes whole slices, and no two files of one slice share a shard
+ * @param slices in order; no two files of one slice share a shard
  */
 public record LoadManifest(long load, KeysWritten keys, List<List<LoadFile>> slices) {
     public Stream<LoadFile> files() {

@@ -33,6 +33,10 @@ public interface ToCoordinator {
     @Since(2)
     Endpoint<FindPending, Pending> PENDING = new Endpoint<>("pending", FindPending.class, Pending.class);
 
+    /** Gives whether what was committed at the point is a load that is still being applied in parts. */
+    @Since(2)
+    Endpoint<CommitPoint, Boolean> IS_LOADING = new Endpoint<>("is-loading", CommitPoint.class, Boolean.class);
+
     /** Gives whether the load now has its place. */
     Endpoint<Reserve, Boolean> RESERVE = new Endpoint<>("reserve", Reserve.class, Boolean.class);
 

@@ -221,7 +221,9 @@ final class GenerationRun {
         var blocks = new ArrayList<CompletableFuture<ChangeBlock>>();
         for (Portion portion : writes) {
             blocks.add(CompletableFuture.completedFuture(portion.changes()));
-            portion.files().forEach(file -> blocks.add(loadFiles.read(file, start.leaders())));
+            portion.files()
+                    .forEach(file -> blocks.add(
+                            loadFiles.read(file, start.leaders()).thenApply(all -> portion.select(file, all))));
         }
         return Futures.all(blocks);
     }

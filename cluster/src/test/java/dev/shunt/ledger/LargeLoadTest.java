@@ -105,6 +105,36 @@ class LargeLoadTest {
         assertThat(pendingFor(15)).containsExactly("file 1/1", "1:15");
     }
 
+    @Test
+    void aSliceIsDividedWithoutLosingARowOrItsOrder() {
+        commitLoad(open(1), 2, delete(TABLE, 10), delete(TABLE, 20));
+        write(KeysRead.NONE, delete(TABLE, 15));
+        ChangeBlock contents = block(
+                IntStream.range(0, 100).mapToObj(key -> delete(TABLE, key)).toArray(RowChange[]::new));
+
+        apply(new Step.AdvanceLoad(30, Optional.of(true)));
+        assertThat(ledger.unpublishedLargeLoadRows()).isEqualTo(30);
+        assertThat(ledger.queuedRows()).isEqualTo(171);
+        assertThat(ledger.files()).hasSize(2);
+        while (ledger.canAdvanceLoad()) {
+            apply(new Step.AdvanceLoad(30, Optional.of(true)));
+        }
+
+        var keys = new ArrayList<Integer>();
+        for (Portion portion : ledger.workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
+                .orElseThrow()
+                .writes()
+                .portions()) {
+            portion.changes().forEach(change -> keys.add(-change.key()[0]));
+            portion.files()
+                    .forEach(file -> portion.select(file, contents).forEach(change -> keys.add((int) change.key()[0])));
+        }
+        assertThat(keys)
+                .isEqualTo(IntStream.rangeClosed(0, 200)
+                        .mapToObj(i -> i < 200 ? i % 100 : -15)
+                        .toList());
+    }
+
     private List<String> pendingFor(int key) {
         KeyBounds bounds = KeysWritten.of(block(delete(TABLE, key))).bounds().getFirst();
         return describe(ledger.portionsAfter(computed, bounds).orElseThrow());

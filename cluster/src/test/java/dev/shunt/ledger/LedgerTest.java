@@ -24,6 +24,7 @@ import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
@@ -33,6 +34,7 @@ import dev.shunt.sql.text.GraphText;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -241,6 +243,20 @@ class LedgerTest {
                 ledger.workAfter(before.writes().end(), 9, Long.MAX_VALUE).orElseThrow();
         assertThat(after.writes().end()).isEqualTo(new CommitPoint(2));
         assertThat(after.journal().freeze().orElseThrow().point()).isEqualTo(new CommitPoint(1));
+    }
+
+    @Test
+    void aRebuildThatALargeLoadHasOvertakenDoesNotBegin() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        var founded = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
+        apply(TERM, new Step.Reshape(founded.atFeatureLevel(2)));
+        Step rebuild = plan(ORDERS + TOTALS.replace("amount", "id % 2"));
+        apply(TERM, new Step.OpenLoad(1));
+        apply(TERM, new Step.ReserveLoad(1, List.of(KeyBounds.ofWholeTable(TABLE))));
+
+        assertThat(apply(TERM, rebuild).applied()).isFalse();
+        assertThat(ledger.reservingLoad()).contains(1L);
     }
 
     @Test

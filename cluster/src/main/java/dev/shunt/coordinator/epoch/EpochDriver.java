@@ -260,6 +260,9 @@ final class EpochDriver {
             return;
         }
         boolean sameBuilds = stage.map(Stage::filling).equals(next.map(Stage::filling));
+        if (stage.isPresent()) {
+            pace.loads().forget();
+        }
         stage = next;
         unsent = Optional.of(work.setAside().over(journal));
         if (!sameBuilds) {
@@ -342,7 +345,7 @@ final class EpochDriver {
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
         fills.ifPresent(driver -> driver.epochEnded(took, !forFills, reports));
         if (!forFills) {
-            pace.observe(took, writes.rows());
+            pace.observe(took, writes);
         }
         if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {
             pace.meter()

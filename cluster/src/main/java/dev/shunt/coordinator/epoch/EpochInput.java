@@ -30,10 +30,10 @@ record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) 
                 file.shards().stream()
                         .map(shard -> byShard.get(shard.number()))
                         .distinct()
-                        .forEach(share -> share.endPortion(List.of(copies.locate(file))));
+                        .forEach(share -> share.endPortion(List.of(copies.locate(file)), portion.range()));
             }
         }
-        shares.values().forEach(share -> share.endPortion(List.of()));
+        shares.values().forEach(share -> share.endPortion(List.of(), Optional.empty()));
         return new EpochInput(
                 dataflow.map(Codec::encodeCompressed),
                 shares.entrySet().stream()
@@ -44,8 +44,8 @@ record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) 
         private final List<Portion> portions = new ArrayList<>();
         private ChangeBlock.Builder changes = new ChangeBlock.Builder();
 
-        void endPortion(List<LoadFile> files) {
-            portions.add(new Portion(changes.build(), files));
+        void endPortion(List<LoadFile> files, Optional<Portion.Range> range) {
+            portions.add(new Portion(changes.build(), files, range));
             changes = new ChangeBlock.Builder();
         }
     }

@@ -8,7 +8,7 @@ import dev.shunt.protocol.LoadInProgress;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Lets a large load into the backlog half an epoch at a time, which leaves the other half to the other writers. */
+/** Lets a large load into the backlog one part for each epoch, of the size that {@link LoadPace} finds. */
 final class LargeLoadFeed {
     /** A load that ends this soon is not worth telling any reader that some views are behind it. */
     private static final Duration UNSEEN_FOR = Duration.ofSeconds(1);
@@ -21,6 +21,7 @@ final class LargeLoadFeed {
     private final CommitPoint servesFrom;
     private CommitPoint takenUpTo = CommitPoint.START;
     private CommitPoint fedUpTo;
+    private Optional<CommitPoint> fedFrom = Optional.empty();
     private boolean feeding;
     private Optional<Start> start = Optional.empty();
 
@@ -60,10 +61,20 @@ final class LargeLoadFeed {
     void review() {
         if (!feeding && takenUpTo.covers(fedUpTo) && term.ledger().canAdvanceLoad()) {
             feeding = true;
-            workers.record(new Step.AdvanceLoad(Math.ceilDiv(pace.epochRows(), 2)), () -> {
+            workers.record(nextPart(), () -> {
                 feeding = false;
                 fedUpTo = term.ledger().committed();
             });
         }
+    }
+
+    private Step nextPart() {
+        Optional<CommitPoint> from = term.ledger().largeLoad().map(LoadInProgress::from);
+        if (!from.equals(fedFrom)) {
+            fedFrom = from;
+            pace.loads().largeLoadBegins();
+        }
+        var exact = new Step.AdvanceLoad(pace.loads().partRows(), Optional.of(true));
+        return term.tooNew(exact).isEmpty() ? exact : new Step.AdvanceLoad(exact.rows());
     }
 }

@@ -2,7 +2,9 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.estimate.Pacing;
+import dev.shunt.ledger.Stretch;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -19,17 +21,23 @@ public final class Pace {
 
     private final Limits limits;
     private final TrafficMeter meter;
+    private final LoadPace loads;
     private long epochRows;
     private Duration plainEpoch = Duration.ZERO;
 
     public Pace(Limits limits, Duration now) {
         this.limits = limits;
         meter = new TrafficMeter(now);
+        loads = new LoadPace(limits.largeLoadRows());
         epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
     }
 
     public TrafficMeter meter() {
         return meter;
+    }
+
+    public LoadPace loads() {
+        return loads;
     }
 
     /** What was learnt of one dataflow says little about the next. */
@@ -54,7 +62,24 @@ public final class Pace {
         return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
     }
 
-    void observe(Duration took, long rowsWritten) {
+    /** A large load's rows are kept apart, or their cost would be taken for that of the other writers'. */
+    void observe(Duration took, Stretch writes) {
+        if (writes.includesLoad()) {
+            long logged = writes.portions().stream()
+                    .mapToLong(portion -> portion.changes().rows())
+                    .sum();
+            Duration ofLogged = EPOCH_TARGET.multipliedBy(logged).dividedBy(epochRows);
+            loads.observe(Collections.max(List.of(took.minus(ofLogged), took.dividedBy(4))), writes);
+        }
+        long others = writes.rows() - writes.largeLoadRows();
+        if (writes.largeLoadRows() == 0) {
+            observe(took, others);
+        } else if (others >= Math.min(writes.largeLoadRows(), epochRows / 2)) {
+            observe(Collections.max(List.of(took.minus(LoadPace.PART_TARGET), took.dividedBy(4))), others);
+        }
+    }
+
+    private void observe(Duration took, long rowsWritten) {
         double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
         if (headroom < 1) {
             resize(Math.min(epochRows, rowsWritten * headroom));

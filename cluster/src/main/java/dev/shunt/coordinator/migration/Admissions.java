@@ -126,12 +126,19 @@ public final class Admissions {
                 surveyor.freeDiskBytes(),
                 term.loop().wallMillis());
         PlannedChange planned = alone.planned().waitingFor(crowding.migrationsInTheWay());
-        List<Blocker> blockers = Admission.blockersOf(planned, migration, journal);
+        List<Blocker> blockers = blockersOf(planned, migration, journal, request);
         return blockers.isEmpty() ? alone : new Admission.MustWait(planned, blockers);
     }
 
+    private List<Blocker> blockersOf(PlannedChange planned, long migration, Journal journal, PlanRequest request) {
+        return Stream.concat(
+                        Admission.blockersOf(planned, migration, journal).stream(),
+                        term.ledger().loadInTheWayOf(planned.claim(), request).stream())
+                .toList();
+    }
+
     private CompletableFuture<Admission> admitAlone(Journal journal, long migration, PlanRequest request) {
-        Function<PlannedChange, List<Blocker>> blockers = planned -> Admission.blockersOf(planned, migration, journal);
+        Function<PlannedChange, List<Blocker>> blockers = planned -> blockersOf(planned, migration, journal, request);
         Optional<Preview> previewed = lastPreview;
         lastPreview = Optional.empty();
         if (!budgetOf(request).isUnlimited()) {

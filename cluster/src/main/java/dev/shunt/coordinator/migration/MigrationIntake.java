@@ -117,7 +117,10 @@ public final class MigrationIntake {
             long id, ApplyRequest request, String fingerprint, Journal journal, Admission.MustWait waiting) {
         if (request.noWait()) {
             return answer(refusal(
-                    "Another migration is running. This one would have to wait for%s\nNothing was changed. To queue it, leave out --no-wait.",
+                    "%s is running. This one would have to wait for%s\nNothing was changed. To queue it, leave out --no-wait.",
+                    waiting.blockers().equals(List.of(Blocker.LARGE_LOAD))
+                            ? "A large transaction"
+                            : "Another migration",
                     waiting.blockers().stream().map(Blocker::inWords).collect(Collectors.joining("\n  ", "\n  ", ""))));
         }
         if (journal.queue().entries().size() >= MigrationQueue.CAPACITY) {

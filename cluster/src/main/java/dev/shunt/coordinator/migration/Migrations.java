@@ -142,7 +142,9 @@ public final class Migrations {
     }
 
     public List<MigrationReport> history() {
-        return term.state().journal().reports(term.loop().wallMillis());
+        return term.state()
+                .journal()
+                .reports(term.loop().wallMillis(), term.ledger().hasUnpublishedLargeLoad());
     }
 
     private Step swap(long migration) {

@@ -25,6 +25,7 @@ public final class QueueRunner {
     private final Starter starter;
     private final Set<Long> starting = new HashSet<>();
     private Optional<Journal> reviewed = Optional.empty();
+    private boolean wasLoading;
 
     public QueueRunner(LeaderTerm term, Admissions admissions, Starter starter) {
         this.term = term;
@@ -34,12 +35,18 @@ public final class QueueRunner {
 
     public void review() {
         Journal journal = term.state().journal();
-        if (reviewed.equals(Optional.of(journal))) {
+        boolean loading = !journal.queue().entries().isEmpty() && term.ledger().hasUnpublishedLargeLoad();
+        if (reviewed.equals(Optional.of(journal)) && loading == wasLoading) {
             return;
         }
+        wasLoading = loading;
         reviewed = Optional.of(journal);
         for (QueuedMigration entry : journal.queue().entries()) {
-            if (journal.blockersOf(entry.id(), entry.claim()).isEmpty() && starting.add(entry.id())) {
+            if (journal.blockersOf(entry.id(), entry.claim()).isEmpty()
+                    && term.ledger()
+                            .loadInTheWayOf(entry.claim(), entry.request())
+                            .isEmpty()
+                    && starting.add(entry.id())) {
                 term.afterwards(starter.untilDecided(() -> attempt(entry.id())), () -> {
                     starting.remove(entry.id());
                     reviewed = Optional.empty();

@@ -8,7 +8,7 @@ package dev.shunt.coordinator.term;
  * @param fillRowsPerShard the most rows that a shard applies as changes for a migration in one epoch
  * @param scanRowsPerGrant the most rows that a shard scans for a migration before it hears from the coordinator again
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
- * @param largeLoadRows no load with fewer rows lets other writes in between its slices, however long it takes
+ * @param largeLoadRows a load with so many rows lets other writes in between its slices, however cheap it is thought to be
  */
 public record Limits(
         long backlogBytes,

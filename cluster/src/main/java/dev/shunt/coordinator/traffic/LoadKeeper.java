@@ -82,9 +82,10 @@ public final class LoadKeeper {
         return CompletableFuture.completedFuture(routes(load, usable));
     }
 
-    /** False while another large load is under way. */
+    /** False while another large load is under way, or a migration waits for its turn between two. */
     public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
-        if (term.ledger().hasLargeLoad() && !term.ledger().reservingLoad().equals(Optional.of(request.load()))) {
+        if ((term.ledger().hasLargeLoad() || term.ledger().hasMigrationWaitingForLoads())
+                && !term.ledger().reservingLoad().equals(Optional.of(request.load()))) {
             return CompletableFuture.completedFuture(false);
         }
         return term.append(new Step.ReserveLoad(request.load(), request.bounds()))

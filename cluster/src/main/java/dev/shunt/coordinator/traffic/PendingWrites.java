@@ -66,6 +66,7 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
                     current.add(hasRow ? new RowChange(table, key, SOME_ROW) : RowChange.delete(table, key));
                 }
             });
+            // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
             if (!portion.files().isEmpty()) {
                 kept.add(new Portion(
                         changes.build(),

@@ -18,6 +18,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -154,19 +155,31 @@ public final class WriteIntake {
 
     private List<Waiting> nextBatch() {
         boolean open =
-                term.ledger().unpublishedRows() - unseenLoadRows() < mostUnpublishedRows(!generations.isServing())
+                term.ledger().unpublishedRows() - largeLoadRows() < pace.unpublishedRows(!generations.isServing())
                         && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
+        boolean loadsWait = false;
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (term.ledger().holdsBack(next.part, largeRows(), term.limits().backlogBytes() / 2)) {
+            if (isHeldBackByLargeLoad(next.part)) {
+                continue;
+            }
+            Optional<LoadManifest> load = next.part.load().filter(this::isNewAndUnreserved);
+            if (load.isPresent() && (loadsWait || !hasRoomFor(load.get(), filedRows))) {
+                // Cheaper ones must not keep it out for ever.
+                loadsWait = true;
                 continue;
             }
             if (!next.admitted
                     && (!open || held + next.reservation() > term.limits().backlogBytes())) {
+                break;
+            }
+            // An entry has one size from which its loads are large.
+            boolean alone = next.part.load().filter(this::isLarge).isPresent();
+            if (alone && !batch.isEmpty()) {
                 break;
             }
             held += next.reservation();
@@ -174,39 +187,79 @@ public final class WriteIntake {
             size += next.part.size();
             batch.add(next);
             all.remove();
+            if (alone) {
+                break;
+            }
         }
         return batch;
     }
 
-    /** A large load keeps up to an epoch's worth of rows in the backlog, and that is no reason for writers to wait. */
-    private long mostUnpublishedRows(boolean recovering) {
-        return pace.unpublishedRows(recovering)
-                + (term.ledger().interim().isPresent() || term.ledger().hasLargeLoad() ? pace.epochRows() : 0);
+    private boolean isHeldBackByLargeLoad(WritePart part) {
+        if (part.load().filter(this::isLarge).filter(this::isNewAndUnreserved).isPresent()
+                && term.ledger().hasMigrationWaitingForLoads()) {
+            return true;
+        }
+        long slackRows = Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
+        return term.ledger()
+                .holdsBack(part, largeRows(part), slackRows, term.limits().backlogBytes() / 2);
     }
 
-    /** Those that a large load has put into the backlog in its first second, in which no epoch is published. */
-    private long unseenLoadRows() {
-        return term.ledger().hasLargeLoad() && term.ledger().interim().isEmpty() && generations.isServing()
-                ? term.ledger().unpublishedFiledRows()
-                : 0;
+    private boolean isNewAndUnreserved(LoadManifest load) {
+        return term.ledger().openLoads().contains(load.load())
+                && !term.ledger().reservingLoad().equals(Optional.of(load.load()));
     }
 
-    /** A smaller load than this holds other writers up for no longer than they may have to wait anyway. */
-    private long largeRows() {
-        return Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
+    /** The backlog is measured in rows of the usual cost, and several loads of costlier ones could fill it for long. */
+    private boolean hasRoomFor(LoadManifest load, long moreFiledRows) {
+        long ahead = wholeLoadRows() + moreFiledRows;
+        return ahead == 0 || isLarge(load) || ahead + load.rows() <= mostRowsWhole(load);
+    }
+
+    private boolean isLarge(LoadManifest load) {
+        return load.rows() >= mostRowsWhole(load);
+    }
+
+    private long mostRowsWhole(LoadManifest load) {
+        boolean besideUnrelated = term.ledger()
+                .largeLoad()
+                .filter(large ->
+                        Collections.disjoint(large.tables(), load.keys().tables()))
+                .isPresent();
+        return besideUnrelated
+                ? pace.loads().mostRowsWholeBesideAnother(load)
+                : pace.loads().mostRowsWhole(load);
+    }
+
+    /** As in {@link Step.AcceptWrites}, for an entry that begins with this part. */
+    private long largeRows(WritePart part) {
+        return part.load()
+                .filter(this::isLarge)
+                .map(LoadManifest::rows)
+                .orElse(term.limits().largeLoadRows());
+    }
+
+    /** A large load adds a moment to each epoch, however many rows that is, so they are no reason for writers to wait. */
+    private long largeLoadRows() {
+        return generations.isServing() ? term.ledger().unpublishedLargeLoadRows() : 0;
+    }
+
+    /** Those of the other loads, which enter the backlog whole. */
+    private long wholeLoadRows() {
+        return Math.max(0, term.ledger().unpublishedFiledRows() - largeLoadRows()) + filedRowsInFlight;
     }
 
     /** Those that it would put into the backlog at once. */
     private long filedRows(Waiting waiting) {
         return waiting.part
                 .load()
+                .filter(load -> !isLarge(load))
                 .map(LoadManifest::rows)
-                .filter(rows -> rows < largeRows())
                 .orElse(0L);
     }
 
     private void append(List<Waiting> batch) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
+        parts.forEach(part -> part.load().ifPresent(pace.loads()::expect));
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();
         entriesInFlight++;
@@ -218,7 +271,8 @@ public final class WriteIntake {
             filedRowsInFlight -= filedRows;
         };
         term.await(
-                term.append(new Entry(term.number(), new Step.AcceptWrites(parts, largeRows())).encode()),
+                term.append(
+                        new Entry(term.number(), new Step.AcceptWrites(parts, largeRows(parts.getFirst()))).encode()),
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {
@@ -260,7 +314,6 @@ public final class WriteIntake {
 
     /** A write that came in behind these rows would be acknowledged long before it could be seen. */
     private boolean isLoading(long moreFiledRows) {
-        return term.ledger().unpublishedFiledRows() - unseenLoadRows() + filedRowsInFlight + moreFiledRows
-                >= mostUnpublishedRows(false);
+        return wholeLoadRows() + moreFiledRows >= pace.unpublishedRows(false);
     }
 }

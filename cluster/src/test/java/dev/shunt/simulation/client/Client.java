@@ -113,6 +113,19 @@ public final class Client {
         return commit(puts, pieces, conditions);
     }
 
+    /** Writes rows blindly, as a load of one slice. */
+    public CompletableFuture<Outcome> load(Reading basis, List<Put> puts) {
+        return gateway.withLoad(Integer.MAX_VALUE, upload -> {
+            puts.forEach(put -> upload.add(encode(basis.catalog.tables().get(put.table()), put)));
+            return upload.finish()
+                    .thenCompose(manifest -> commit(
+                            puts,
+                            List.of(ChangeBlock.EMPTY),
+                            new WritePart.Conditions(
+                                    new long[0], KeysRead.NONE, Optional.empty(), Optional.of(manifest))));
+        });
+    }
+
     private CompletableFuture<Outcome> commit(
             List<Put> puts, List<ChangeBlock> blocks, WritePart.Conditions conditions) {
         WritePart.Id id = gateway.begin();

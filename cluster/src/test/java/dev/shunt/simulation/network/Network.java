@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Carries messages in no particular order. Those that meet a cut wait for it to heal, as TCP would have them. */
@@ -32,6 +33,7 @@ public final class Network {
     private final Set<Route> cuts = new HashSet<>();
     private final Map<NodeId, Duration> delays = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
+    private Function<Object, Duration> cost = _ -> Duration.ZERO;
 
     public Network(World world, Supplier<Weather> weather) {
         this.world = world;
@@ -73,6 +75,15 @@ public final class Network {
     /** From now on each message to or from the node takes this much longer. */
     public void delay(NodeId node, Duration delay) {
         delays.put(node, delay);
+    }
+
+    /** From now on each request takes this much longer to carry out. */
+    public void chargeFor(Function<Object, Duration> work) {
+        cost = work;
+    }
+
+    Duration costOf(Object request) {
+        return cost.apply(request);
     }
 
     public void heal() {

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /**
@@ -110,8 +111,10 @@ public final class SimulatedTransport implements Transport {
         thread.execute(() -> {
             CompletableFuture<R> reply = ((Handler<Q, R>) handlers.get(endpoint.name())).handle(from, request);
             world.tell(observer -> observer.handling(process, request, reply));
+            Duration cost = network.costOf(request);
+            Executor later = task -> thread.schedule(cost, task);
             thread.await(
-                    reply,
+                    cost.isZero() ? reply : reply.thenApplyAsync(result -> result, later),
                     result -> answer.accept(copy(endpoint.reply(), result), null),
                     failure -> answer.accept(null, asSent(endpoint, failure)));
         });

@@ -14,6 +14,8 @@ export function othersUnderWay(cluster, shown) {
 }
 
 export const waitingFor = ({ waiting_for: blockers }) => [
-  blockers.map(({ migration, author, reason }) => h('p', {}, 'It waits for ', migrationLink(migration), ` by ${author}, as ${reason}.`)),
+  blockers.map(({ migration, author, reason }) => (migration === 0
+    ? h('p', {}, `It waits for a large transaction, as ${reason}.`)
+    : h('p', {}, 'It waits for ', migrationLink(migration), ` by ${author}, as ${reason}.`))),
   h('p.quiet', {}, 'It is planned again when its turn comes.'),
 ];

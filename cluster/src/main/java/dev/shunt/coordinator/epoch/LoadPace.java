@@ -1,0 +1,123 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.Portion;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Learns what the rows of loads cost. One table's rows say nothing of another's, so a load is taken whole only if loads of
+ * the same tables have been quick. Any other is large, and its parts are sized by how long its own last part took.
+ */
+public final class LoadPace {
+    /** What a part of a large load adds to an epoch, which leaves most of that to the other writers. */
+    static final Duration PART_TARGET = Duration.ofMillis(500);
+
+    /** Epochs have a fixed cost too, so parts get smaller than usual only to stay below this. */
+    private static final Duration LONGEST_PART = Duration.ofSeconds(2);
+
+    /** Other writes may wait this long behind loads that are taken whole. */
+    private static final Duration LONGEST_WHOLE = Duration.ofSeconds(3);
+
+    private static final int MOST_REMEMBERED = 1_000;
+
+    private final long alwaysLargeRows;
+    private final SequencedMap<Long, Set<StoreId>> tablesOfLoads = new LinkedHashMap<>();
+    private final Map<Set<StoreId>, Double> rowsPerSecond = new HashMap<>();
+    private long partRows;
+
+    LoadPace(long alwaysLargeRows) {
+        this.alwaysLargeRows = alwaysLargeRows;
+        partRows = firstPartRows();
+    }
+
+    /** How many rows such as this load's may be in the backlog at once. A load with as many is large. */
+    public long mostRowsWhole(LoadManifest load) {
+        // About what a transaction can hold without being a load at all.
+        long least = shareOfLimit(12);
+        return speedOf(load)
+                .map(speed -> Math.clamp((long) (speed * seconds(LONGEST_WHOLE)), least, alwaysLargeRows))
+                .orElse(least);
+    }
+
+    /** The same where it could not be applied in parts without waiting long, and so gets the benefit of the doubt. */
+    public long mostRowsWholeBesideAnother(LoadManifest load) {
+        return speedOf(load).isPresent() ? mostRowsWhole(load) : shareOfLimit(3);
+    }
+
+    /** The load is about to be committed. */
+    public void expect(LoadManifest load) {
+        tablesOfLoads.put(load.load(), Set.copyOf(load.keys().tables()));
+        if (tablesOfLoads.size() > MOST_REMEMBERED) {
+            tablesOfLoads.pollFirstEntry();
+        }
+    }
+
+    long partRows() {
+        return partRows;
+    }
+
+    void largeLoadBegins() {
+        partRows = firstPartRows();
+    }
+
+    /** What was learnt of one dataflow says little about the next. */
+    void forget() {
+        rowsPerSecond.clear();
+        partRows = firstPartRows();
+    }
+
+    /** {@code took} is the time of the epoch that is put down to its loads. */
+    void observe(Duration took, Stretch writes) {
+        // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
+        boolean brief = took.compareTo(PART_TARGET) < 0;
+        rowsByTables(writes)
+                .forEach((tables, rows) -> rowsPerSecond.merge(
+                        tables, rows / seconds(took), (known, now) -> brief ? Math.max(known, now) : now));
+        if (writes.largeLoadRows() > 0) {
+            double speed = writes.largeLoadRows() / seconds(took);
+            double usualLeast = Math.min((double) shareOfLimit(60), speed * seconds(LONGEST_PART));
+            long wanted = (long) Math.max(speed * seconds(PART_TARGET), usualLeast);
+            // However cheap its rows have been, the next may not be.
+            partRows = Math.clamp(brief ? Math.max(partRows, wanted) : wanted, shareOfLimit(3_000), shareOfLimit(6));
+        }
+    }
+
+    private Map<Set<StoreId>, Long> rowsByTables(Stretch writes) {
+        var rows = new HashMap<Set<StoreId>, Long>();
+        for (Portion portion : writes.portions()) {
+            for (LoadFile file : portion.files()) {
+                Set<StoreId> tables = tablesOfLoads.get(file.name().load());
+                if (tables != null) {
+                    rows.merge(tables, portion.rowsIn(file), Long::sum);
+                }
+            }
+        }
+        return rows;
+    }
+
+    private Optional<Double> speedOf(LoadManifest load) {
+        return Optional.ofNullable(rowsPerSecond.get(Set.copyOf(load.keys().tables())));
+    }
+
+    private long firstPartRows() {
+        return shareOfLimit(150);
+    }
+
+    /** All sizes follow the one limit, so that the simulation meets them with a few rows. */
+    private long shareOfLimit(int divisor) {
+        return Math.ceilDiv(alwaysLargeRows, divisor);
+    }
+
+    private static double seconds(Duration time) {
+        return Math.max(1, time.toNanos()) / 1e9;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.shunt.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Write;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import dev.shunt.transport.TransportException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** When a committed load is acknowledged. */
+class WriteSenderTest implements Transport {
+    private static final Outcome COMMITTED = new Outcome.Committed(new CommitPoint(7));
+
+    private final List<NodeId> askedForFrontier = new ArrayList<>();
+    private final CoordinatorLink link = new CoordinatorLink(this);
+    private boolean loading;
+    private boolean firstCoordinatorDies;
+
+    @Test
+    void oneOfFewRowsWaitsUntilItCanBeReadOnlyIfItIsAppliedInParts() {
+        commitALoad();
+        assertThat(askedForFrontier).isEmpty();
+
+        loading = true;
+        commitALoad();
+        assertThat(askedForFrontier).hasSize(1);
+    }
+
+    @Test
+    void itGoesOnWaitingWithTheNextCoordinator() {
+        loading = true;
+        firstCoordinatorDies = true;
+
+        commitALoad();
+
+        assertThat(askedForFrontier).containsExactly(new NodeId(1), new NodeId(2));
+    }
+
+    private void commitALoad() {
+        link.learn(new NodeId(1));
+        var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
+        var write = new Write(List.of(), List.of(), List.of(), Optional.empty());
+        assertThat(new WriteSender(1, link, () -> 2, Duration.ZERO)
+                        .send(write, KeysRead.NONE, Optional.of(load), false))
+                .isEqualTo(COMMITTED);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request) {
+        if (endpoint.equals(ToCoordinator.FRONTIER)) {
+            askedForFrontier.add(to);
+            return firstCoordinatorDies && to.number() == 1
+                    ? CompletableFuture.failedFuture(new TransportException("it has died"))
+                    : CompletableFuture.completedFuture(null);
+        }
+        Object reply = endpoint.equals(ToCoordinator.WRITE) ? new WriteResult.Decided(COMMITTED) : loading;
+        return CompletableFuture.completedFuture(endpoint.reply().cast(reply));
+    }
+
+    /** A link asks this as each try begins, which makes it the moment for a successor to be heard of. */
+    @Override
+    public NodeId self() {
+        if (!link.isInTouch()) {
+            link.learn(new NodeId(2));
+        }
+        return new NodeId(0);
+    }
+
+    @Override
+    public <Q> CompletableFuture<Void> send(NodeId to, Endpoint<Q, Void> endpoint, Q request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {}
+
+    @Override
+    public Set<NodeId> silentPeers() {
+        return Set.of();
+    }
+
+    @Override
+    public long brokenConnections(NodeId peer) {
+        return 0;
+    }
+}

@@ -1,0 +1,243 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Budget;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Loads that take a minute of virtual time, at a hundredth of the real limits. */
+class CostlyLoadTest {
+    private static final int ALWAYS_LARGE_ROWS = 3_000;
+    private static final Duration ROW_COST = ofMillis(50);
+    private static final Duration PATIENCE = ofMinutes(10);
+    private static final Definition GRAPH = Definition.PLAIN.toggle(Feature.NOTES);
+    private static final int FIRST_KEY = 1_000;
+
+    private final World world = new World(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            world,
+            Setup.steady()
+                    .withSlowestTask(ofMillis(2))
+                    .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000))
+                    .with(new Limits(1_000_000, 1_000, 1_000, Integer.MAX_VALUE, ALWAYS_LARGE_ROWS)));
+    private final Client.Reading basis;
+
+    CostlyLoadTest() {
+        await(cluster.operator.setUp(GRAPH, cluster.rows));
+        cluster.traffic.stop();
+        world.runFor(ofSeconds(10));
+        basis = await(client().read(true, Duration.ZERO, _ -> false));
+    }
+
+    /** K9 and A7. Either is one slice, so it has to be divided. */
+    @ParameterizedTest
+    @ValueSource(ints = {ALWAYS_LARGE_ROWS - 100, ALWAYS_LARGE_ROWS + 100})
+    void anotherTableStaysFreshWhateverTheRowsOfALoadCost(int rows) {
+        assertThat(longestWriteUntilSeen(costlyLoad(rows))).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** A6. */
+    @Test
+    void cheapLoadsOfOneTableSayNothingOfAnother() {
+        List<Put> cheap = IntStream.range(FIRST_KEY, FIRST_KEY + 1_500)
+                .mapToObj(id -> put("customers", id, 1))
+                .toList();
+        awaitReadable(pointOf(client().load(basis, cheap)));
+        awaitReadable(pointOf(client().load(basis, cheap)));
+
+        assertThat(longestWriteUntilSeen(costlyLoad(1_500))).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void aLoadOfRowsThatHaveBeenCheapIsTakenWhole() {
+        CommitPoint first = pointOf(client().load(basis, orders(FIRST_KEY, 1_000)));
+        assertThat(ledger().isUnpublishedLargeLoad(first)).isTrue();
+        awaitReadable(first);
+        assertThat(ledger().isUnpublishedLargeLoad(first)).isFalse();
+
+        pointOf(client().load(basis, orders(FIRST_KEY, 300)));
+
+        assertThat(ledger().hasUnpublishedLargeLoad()).isFalse();
+    }
+
+    @Test
+    void smallLoadsOfCostlyRowsDoNotFillTheBacklogTogether() {
+        chargeForRows();
+        List<CompletableFuture<Outcome>> loads = IntStream.range(0, 8)
+                .mapToObj(each -> client().load(basis, orders(FIRST_KEY + 200 * each, 200)))
+                .toList();
+
+        Duration longest = Duration.ZERO;
+        while (!loads.stream().allMatch(CompletableFuture::isDone) || ledger().unpublishedFiledRows() > 0) {
+            longest = Collections.max(List.of(longest, writeUntilSeen()));
+        }
+
+        assertThat(longest).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** K10 and A5. */
+    @Test
+    void aRebuildWaitsForALoadAndTheWritersDoNot() {
+        CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+
+        MigrationReport queued = regroup(new PlanOptions(false, true, true, Optional.empty()));
+
+        assertThat(queued.phase()).isEqualTo(Phase.QUEUED);
+        assertThat(queued.waitingFor())
+                .singleElement()
+                .satisfies(blocker -> assertThat(blocker.inWords()).startsWith("a large transaction"));
+        assertThat(longestWriteUntilSeen(load)).isLessThan(Rehearsal.FRESHNESS);
+        assertThat(await(cluster.operator.follow(queued)).phase()).isEqualTo(Phase.DONE);
+    }
+
+    /** A4, and (c) of K8. */
+    @Test
+    void aWindowBeginsOnlyAfterALoad() {
+        long window = ofSeconds(30).toMillis();
+        var budget = new Budget(Optional.of(window), Optional.empty(), Optional.empty(), Optional.empty());
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+
+        MigrationReport queued = regroup(new PlanOptions(false, false, true, Optional.of(budget)));
+        MigrationReport done = await(cluster.operator.follow(queued));
+
+        assertThat(done.phase()).isEqualTo(Phase.DONE);
+        assertThat(done.elapsedMillis()).isLessThan(window);
+    }
+
+    @Test
+    void aSecondLoadDoesNotTakeTheTurnOfAMigrationThatWaitedForTheFirst() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        MigrationReport queued = regroup(new PlanOptions(false, true, true, Optional.empty()));
+
+        pointOf(client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100)));
+
+        assertThat(cluster.state().journal().queue().find(queued.id())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("K11, A8: a write to the table of a large load shows only when that has ended")
+    void aWriteToTheTableOfALoadShowsWithinTenSeconds() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
+        world.runFor(Rehearsal.FRESHNESS);
+
+        Client.Reading reading = await(client().readLatest(false, Duration.ZERO, "orders"::equals));
+        assertThat(reading.rows().getOrDefault("orders", List.of())).contains(List.of(FIRST_KEY - 1, 1, 50));
+    }
+
+    @Test
+    @ExpectedToFail("A9: after a failover, the tables of a large load cannot be read until it has ended")
+    void theTableOfALoadCanBeReadAfterAFailover() {
+        costlyLoad(2 * ALWAYS_LARGE_ROWS);
+        world.runFor(ofSeconds(3));
+
+        cluster.crash(new NodeId(1));
+        world.runFor(Rehearsal.FRESHNESS.multipliedBy(2));
+
+        EventDrivenGateway.Pinned pinned = await(client().gateway().pin(FindFrontier.latest(CommitPoint.START, false)));
+        Frontier frontier = pinned.frontier();
+        assertThat(frontier.interim().filter(_ -> frontier.beforeLoad().isEmpty()).stream()
+                        .flatMap(interim -> interim.unreadableIn(pinned.catalog()).stream()))
+                .isEmpty();
+    }
+
+    private MigrationReport regroup(PlanOptions options) {
+        return await(cluster.operator.begin(GRAPH.toggle(Feature.OTHER_KEY), options))
+                .orElseThrow();
+    }
+
+    private CommitPoint costlyLoad(int rows) {
+        chargeForRows();
+        return pointOf(client().load(basis, orders(FIRST_KEY, rows)));
+    }
+
+    private void chargeForRows() {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                ? ROW_COST.multipliedBy(
+                        epoch.writes().stream().mapToLong(Portion::rows).sum())
+                : Duration.ZERO);
+    }
+
+    /** Of writes to a table that the load has nothing to do with, until the load can be read and has been checked. */
+    private Duration longestWriteUntilSeen(CommitPoint load) {
+        Duration longest = Duration.ZERO;
+        while (!cluster.state().published().point().covers(load)) {
+            longest = Collections.max(List.of(longest, writeUntilSeen()));
+        }
+        await(client().read(true, Duration.ZERO, _ -> true));
+        return longest;
+    }
+
+    private Duration writeUntilSeen() {
+        Duration sent = world.now();
+        CommitPoint point = pointOf(client().write(basis, List.of(put("notes", 1, 1))));
+        world.runUntil("the write", PATIENCE, () -> ledger().latest().point().covers(point));
+        return world.now().minus(sent);
+    }
+
+    private void awaitReadable(CommitPoint point) {
+        world.runUntil(
+                "the load", PATIENCE, () -> cluster.state().published().point().covers(point));
+    }
+
+    private List<Put> orders(int first, int count) {
+        return IntStream.range(first, first + count)
+                .mapToObj(id -> put("orders", id, id % 8, 1 + id % 99, 1))
+                .toList();
+    }
+
+    private Put put(String table, int id, Integer... values) {
+        return new Put(table, id, List.of(values), basis.publication().version());
+    }
+
+    private CommitPoint pointOf(CompletableFuture<Outcome> write) {
+        return ((Outcome.Committed) await(write)).point();
+    }
+
+    private Client client() {
+        return cluster.member(new NodeId(0)).client();
+    }
+
+    private Ledger ledger() {
+        return cluster.log.witness();
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return world.await("an answer", PATIENCE, future);
+    }
+}
