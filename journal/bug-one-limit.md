@@ -22,12 +22,17 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
 - A cluster whose writes have waited for 30 s with nothing published is not healthy.
 - An epoch's messages wait for room (`SendWindow`), where they used to overflow the connection.
 - The estimate knows that a running concatenation grows with its partition, so a budget refuses it (`CostModelTest`).
+- A rebuild begins only once the write that set its view aside is published. It used to meet that write again.
 - A rebuild that passes the limit fails its view, with `53100` and the reason.
 
 [setting-views-aside.md](setting-views-aside.md) chose steps because a timer would blame a pause. Processor time does not grow in one.
 
 ## Tests
 `NodeLimitTest`, `SendWindowTest`, and `OverrunTest.aViewWhoseRebuildPassesTheLimitFailsAndSaysWhy`.
+
+## Still open
+K6 is only bounded. The limit is processor time on one shard, so with three cold nodes on four busy cores it was reached after 12 s, and other
+tables' writes were late for longer than that. A limit on the wall clock would let a pause set views aside.
 
 ## Cost
 A view that needs more than the limit is now set aside where it might just have passed. Each row pays for a call of the supervisor, which was not

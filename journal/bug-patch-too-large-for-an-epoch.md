@@ -8,7 +8,7 @@ patch was rolled back and the write was blamed.
 An epoch without writes had no limit, and one with writes charged them for the migration's piece.
 
 ## The fix
-Every epoch has the limit. When a migration's stores pass it, `PieceLimit` cuts its pieces to an eighth and keeps them apart from the writes. If a
+Every epoch has the limit. When a migration's stores pass it, `PieceLimit` cuts its pieces to an eighth, or takes them out of the epochs of writes. If a
 patch passes it again, `BulkFallback` plans the same change without shortcuts, and `Step.Replan` puts that plan in the place of the old one. The
 migration keeps its number. The step ends the generation, so no checkpoint of the old plan's work can count for the new.
 `BuildPace` also keeps a piece from growing into the limit.

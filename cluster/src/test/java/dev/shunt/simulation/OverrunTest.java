@@ -100,6 +100,52 @@ class OverrunTest {
                 });
     }
 
+    /** A rebuild that began before would have to take the same write as a change. */
+    @Test
+    void aRebuildWaitsUntilTheHeavyWriteHasBeenComputed() {
+        start(Setup.steady());
+        stopTraffic();
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        int heavy = storeOf("by_customer");
+        var armed = new AtomicBoolean();
+        overwhelm(space -> space == heavy
+                && armed.get()
+                && cluster.log.witness().setAside().all().isEmpty());
+        var unpublishedAtBegin = new ArrayList<Long>();
+        world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch
+                        && !cluster.log.witness().setAside().all().isEmpty()) {
+                    boolean plans = cluster.log.leader().orElseThrow().equals(receiver.node());
+                    receiver.delayTasks(hasWrites && !plans ? Duration.ofSeconds(1) : Duration.ZERO);
+                }
+            }
+
+            @Override
+            public void committed(Commit commit) {
+                if (commit.entry().step() instanceof Step.BeginMigration) {
+                    unpublishedAtBegin.add(commit.end().position()
+                            - commit.after().published().point().position());
+                }
+            }
+        });
+        // The replay then publishes this write's point before it comes to the heavy one.
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_001, List.of(1, 90, 2), 1))));
+        world.runUntil(
+                "its publication",
+                Calm.PATIENCE,
+                () -> cluster.state()
+                        .published()
+                        .point()
+                        .covers(cluster.log.witness().committed()));
+        armed.set(true);
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(unpublishedAtBegin).containsExactly(0L);
+    }
+
     /** The simulated nodes count no bytes, so only what they leave behind can end this. */
     @Test
     void aViewThatKillsNodesIsSetAsideAndReturns() {

@@ -180,8 +180,8 @@ final class EpochDriver {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
                 enter(work);
-                boolean withPiece = wantsToFill() && failures.pieces().allowsBesideWrites();
-                run(work, withPiece ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
+                long most = wantsToFill() ? failures.pieces().mostRowsBesideWrites() : 0;
+                run(work, most > 0 ? fills.orElseThrow().besideWrites().ofAtMost(most) : BuildOrder.NONE, false);
             });
         }
     }

@@ -171,8 +171,11 @@ final class EpochFailureHandler {
 
         boolean triedSmaller = epoch.pieceRows <= 1
                 || (canGoOnInBulk(migrations) && ids.stream().allMatch(pieces::hasOverrun));
-        boolean mayBeTheWrites = epoch.rowsWritten > 0 && epoch.pieceRows > 0;
-        if (whyIndivisible.isEmpty() && (mayBeTheWrites || !triedSmaller)) {
+        if (whyIndivisible.isEmpty() && epoch.rowsWritten > 0) {
+            pieces.shrinkBesideWrites(ids, epoch.pieceRows);
+            return CompletableFuture.completedFuture(null);
+        }
+        if (whyIndivisible.isEmpty() && !triedSmaller) {
             pieces.shrink(ids, epoch.pieceRows);
             LOG.warn(
                     "a piece of the migrations {} passed the limit of an epoch; the next have at most {} rows",

@@ -9,12 +9,13 @@ import java.util.function.LongPredicate;
 
 /**
  * What epochs that passed their limit have shown of the running migrations' pieces. Each overrun costs a generation, so the
- * pieces shrink quickly, do not grow again, and no longer go beside writes, which would otherwise get the blame.
+ * pieces shrink quickly, and do not grow again.
  */
 final class PieceLimit {
     private static final int PARTS = 8;
 
     private long mostRows = Long.MAX_VALUE;
+    private long mostRowsBesideWrites = Long.MAX_VALUE;
 
     /** The migrations whose pieces have passed the limit. */
     private final Set<Long> overran = new HashSet<>();
@@ -26,8 +27,15 @@ final class PieceLimit {
         return mostRows;
     }
 
-    boolean allowsBesideWrites() {
-        return overran.isEmpty();
+    /** With none, the backfills stand still in epochs of writes. */
+    long mostRowsBesideWrites() {
+        return Math.min(mostRows, mostRowsBesideWrites);
+    }
+
+    /** One row is tried first, as an epoch that advances at all keeps the buffers from growing. */
+    void shrinkBesideWrites(Collection<Long> migrations, long failedRows) {
+        overran.addAll(migrations);
+        mostRowsBesideWrites = failedRows > 1 ? 1 : 0;
     }
 
     /** All migrations have their pieces together, so none has any while one waits for a plan. */
@@ -57,6 +65,7 @@ final class PieceLimit {
         overran.removeIf(migration::test);
         awaitingPlan.keySet().removeIf(migration::test);
         if (overran.isEmpty()) {
+            mostRowsBesideWrites = Long.MAX_VALUE;
             mostRows = Long.MAX_VALUE;
         }
     }

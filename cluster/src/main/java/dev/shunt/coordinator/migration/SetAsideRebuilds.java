@@ -54,6 +54,11 @@ public final class SetAsideRebuilds {
 
     private CommitPoint triedAt = CommitPoint.START;
 
+    /** The groups that have been noticed, by when they began, and the end of the log when the last was. */
+    private List<Long> noticed = List.of();
+
+    private CommitPoint noticedAt = CommitPoint.START;
+
     public SetAsideRebuilds(
             LeaderTerm term, SemanticsKeeper semantics, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
         this.semantics = semantics;
@@ -72,6 +77,11 @@ public final class SetAsideRebuilds {
         if (serving && setAside.withViewsIn(journal.live()).isEmpty() && semantics.hasOutdatedViews()) {
             planAgain(journal);
         }
+        List<Long> groups = setAside.all().stream().map(SetAside::sinceMillis).toList();
+        if (!noticed.containsAll(groups)) {
+            noticedAt = term.ledger().committed();
+        }
+        noticed = groups;
         Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
@@ -145,6 +155,10 @@ public final class SetAsideRebuilds {
 
     private boolean isDue(List<SetAside> groups) {
         CommitPoint published = term.state().published().point();
+        if (!published.covers(noticedAt)) {
+            // The write that was too much would reach the new stores as a change, and be too much for them too.
+            return false;
+        }
         boolean catchingUp = groups.stream().anyMatch(SetAside::isCatchingUp);
         Duration pause = (catchingUp ? FIRST_PAUSE : FIRST_PAUSE_AFTER_FAILURE)
                 .multipliedBy(1L << Math.min(attempts, MOST_DOUBLINGS));
