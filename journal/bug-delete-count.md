@@ -8,7 +8,7 @@
 **Fix.** The coordinator confirms its lead, and gives the newest epoch together with what the log has for those keys beyond it: the backlog, and the queue of a
 large load, in the order in which they will be computed (`PendingWrites`). The gateway reads the keys in that epoch, even in the middle of a load, and lays the
 rest over them. It reads a load's remaining files itself, only those of the keys' shards, and remembers each file's bounds (`PendingRows`).
-So the statement waits neither for an epoch nor for the load, and its commit still depends on nothing.
+So the statement waits neither for an epoch nor for the load. [Its commit checks the count](bug-overlapping-deletes.md).
 
 While an internal error stops all epochs, it works only for keys written since the last checkpoint, and otherwise fails with `XX000`. The warning is gone.
 

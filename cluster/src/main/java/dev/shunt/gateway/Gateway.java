@@ -127,7 +127,7 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
-    public boolean[] findKeys(Store.Table table, List<byte[]> keys) {
+    public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
         return keyLookup.find(table, keys);
     }
 

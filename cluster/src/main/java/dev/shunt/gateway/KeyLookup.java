@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
 import dev.shunt.protocol.EpochId;
@@ -19,7 +20,6 @@ import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -39,7 +39,7 @@ record KeyLookup(
     private static final int LEVEL_WITH_PENDING_WRITES = 2;
 
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
-    boolean[] find(Store.Table table, List<byte[]> keys) {
+    FoundKeys find(Store.Table table, List<byte[]> keys) {
         long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
         for (int attempt = 0; attempt < 2 || System.nanoTime() - deadline < 0; attempt++) {
             try {
@@ -56,14 +56,14 @@ record KeyLookup(
         throw Loads.notCommitted("a node that has some of its keys cannot be reached; run it again");
     }
 
-    private boolean[] attempt(Store.Table table, List<byte[]> keys) throws InterruptedException, ExecutionException {
+    private FoundKeys attempt(Store.Table table, List<byte[]> keys) throws InterruptedException, ExecutionException {
         Pending pending;
         var present = new boolean[keys.size()];
         Pins.Asking asking = pins.beginAsking();
         try {
             pending = shape.get().featureLevel() >= LEVEL_WITH_PENDING_WRITES
                     ? coordinator.ask(ToCoordinator.PENDING, FindPending.of(table.id(), keys))
-                    : new Pending(Optional.of(awaitAllWrites(table)), List.of());
+                    : Pending.none(awaitAllWrites(table));
             if (pending.frontier().isPresent()) {
                 Frontier frontier = pending.frontier().get();
                 present = ask(frontier.publication().epoch(), frontier.leaders(), table, keys);
@@ -86,7 +86,7 @@ record KeyLookup(
                         "the rows cannot be counted, as an internal error stops all epochs; see the nodes' logs");
             }
         }
-        return present;
+        return new FoundKeys(pending.upTo(), present);
     }
 
     /** A coordinator of an earlier release cannot say what is pending. */

@@ -136,8 +136,14 @@ public interface ToCoordinator {
     /**
      * @param frontier the newest epoch, even in the middle of a large load; empty if an internal error stops them all
      * @param writes the changes after it in order, without the rows' contents, and the files that may hold more
+     * @param upTo no commit up to this point is missing from the two
      */
-    record Pending(Optional<Frontier> frontier, List<Portion> writes) {}
+    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo) {
+        public static Pending none(Frontier frontier) {
+            return new Pending(
+                    Optional.of(frontier), List.of(), frontier.publication().point());
+        }
+    }
 
     /** Puts an open load ahead of all later changes of the keys within these bounds. */
     record Reserve(long load, List<KeyBounds> bounds) {}

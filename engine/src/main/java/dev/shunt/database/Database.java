@@ -31,7 +31,7 @@ public interface Database {
      *
      * @param keys from {@code KeyCodec}; at least one
      */
-    boolean[] findKeys(Store.Table table, List<byte[]> keys);
+    FoundKeys findKeys(Store.Table table, List<byte[]> keys);
 
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);
@@ -63,6 +63,9 @@ public interface Database {
 
     /** Runs one of the command line's requests. Both texts are JSON. */
     String administer(String command, String request);
+
+    /** {@code present} takes account of every commit up to {@code point}, and perhaps of later ones. */
+    record FoundKeys(CommitPoint point, boolean[] present) {}
 
     sealed interface Outcome {
         record Committed(CommitPoint point) implements Outcome {}

@@ -56,7 +56,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
-    public boolean[] findKeys(Store.Table table, List<byte[]> keys) {
+    public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
         login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.findKeys(table, keys);
     }

@@ -157,13 +157,13 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public synchronized boolean[] findKeys(Store.Table table, List<byte[]> keys) {
+    public synchronized FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
         var present = new boolean[keys.size()];
         for (int i = 0; i < present.length; i++) {
             Row row = committed.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));
             present[i] = row != null && !row.change().deletes();
         }
-        return present;
+        return new FoundKeys(new CommitPoint(position), present);
     }
 
     @Override

@@ -46,12 +46,13 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
     private CompletableFuture<Pending> after(Optional<Frontier> frontier, FindPending request) {
         CommitPoint from = frontier.map(found -> found.publication().point())
                 .orElseGet(() -> term.state().checkpoint().point());
+        CommitPoint upTo = term.ledger().committed();
         List<Portion> all = term.ledger()
                 .portionsAfter(from, request.bounds())
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
         FileCopies copies = roster.files();
-        return term.inBackground(() -> new Pending(frontier, narrowed(all, request, copies)));
+        return term.inBackground(() -> new Pending(frontier, narrowed(all, request, copies), upTo));
     }
 
     private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {

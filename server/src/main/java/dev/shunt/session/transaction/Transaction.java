@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +46,7 @@ public final class Transaction {
     private Isolation isolation = Isolation.READ_COMMITTED;
     private boolean readOnly;
     private WriteBuffer buffer;
+    private final CountedRows counted;
 
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
@@ -70,6 +70,7 @@ public final class Transaction {
         this.cancellation = cancellation;
         this.memory = memory.open(cancellation);
         this.buffer = new WriteBuffer(database, this.memory::charge, LOAD_BYTES);
+        this.counted = new CountedRows(this::findKeys, this.memory::charge);
     }
 
     public Isolation isolation() {
@@ -213,6 +214,7 @@ public final class Transaction {
         boolean wasReadOnly = readOnly;
         return () -> {
             buffer.rollBackTo(mark);
+            counted.keepBelow(buffer.size());
             List.copyOf(cursors).stream()
                     .filter(cursor -> !earlier.contains(cursor))
                     .forEach(OpenCursor::close);
@@ -238,23 +240,31 @@ public final class Transaction {
         }
     }
 
-    /**
-     * Counts the rows that these deletions would find after all acknowledged writes, and this transaction's own. It does
-     * not make the commit depend on anything.
-     */
-    public long countRows(Store.Table table, List<RowChange> deletions) {
-        List<byte[]> keys = deletions.stream().map(RowChange::key).toList();
-        if (keys.isEmpty()) {
+    /** Writes deletions of distinct keys, and counts the rows that they find after all acknowledged writes and its own. */
+    public long delete(Store.Table table, List<RowChange> deletions) {
+        if (deletions.isEmpty()) {
             return 0;
         }
-        boolean[] present = cancellation.interruptibly(() -> database.findKeys(table, keys));
+        Database.FoundKeys found =
+                findKeys(table, deletions.stream().map(RowChange::key).toList());
         Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
-        return IntStream.range(0, present.length)
-                .filter(i -> uncommitted
-                        .map(rows -> rows.latest(keys.get(i), buffer.size()))
-                        .map(row -> row.length > 0)
-                        .orElse(present[i]))
-                .count();
+        long rows = 0;
+        for (int i = 0; i < deletions.size(); i++) {
+            byte[] key = deletions.get(i).key();
+            Optional<byte[]> own = uncommitted.map(changed -> changed.latest(key, buffer.size()));
+            boolean present = own.map(row -> row.length > 0).orElse(found.present()[i]);
+            // With a snapshot held, every write depends on its key anyway.
+            if (own.isEmpty() && held == null) {
+                counted.add(new CountedRows.Count(buffer.size(), table, key, present, found.point()));
+            }
+            write(deletions.get(i));
+            rows += present ? 1 : 0;
+        }
+        return rows;
+    }
+
+    private Database.FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
+        return cancellation.interruptibly(() -> database.findKeys(table, keys));
     }
 
     public void write(RowChange change) {
@@ -307,9 +317,10 @@ public final class Transaction {
             if (!hasWrites()) {
                 return Optional.empty();
             }
-            Database.Outcome outcome = send();
+            Optional<Database.Outcome> sent = send();
+            Database.Outcome outcome = sent.orElseGet(Database.Outcome.Conflict::new);
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
-            conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
+            conflicted = buffer.load().filter(_ -> sent.isPresent() && outcome instanceof Database.Outcome.Conflict);
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     justCommitted = true;
@@ -365,7 +376,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
-
+            counted.keepBelow(0);
             memory.releaseAll();
         }
     }
@@ -406,9 +417,9 @@ public final class Transaction {
         return cancellation.interruptibly(() -> database.latestSnapshot(lastCommit, true));
     }
 
-    private Database.Outcome send() {
+    private Optional<Database.Outcome> send() {
         try {
-            return buffer.commit(List.copyOf(tables.values()), Optional.empty());
+            return counted.commit(buffer, List.copyOf(tables.values()));
         } catch (SqlException e) {
             throw e;
         } catch (RuntimeException e) {

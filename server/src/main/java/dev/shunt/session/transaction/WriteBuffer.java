@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A transaction's changes, in order, and the keys that it depends on. Once they are many they go to a {@link Load}, and
@@ -162,6 +164,17 @@ public final class WriteBuffer implements AutoCloseable {
         return load.isPresent()
                 ? load.get().commit(tables, sourceOffset)
                 : database.commit(new Write(tables, changes, reads, sourceOffset));
+    }
+
+    /** Commits all but the changes at these places, and depends on some more keys. It must not be a load, and can be repeated. */
+    Database.Outcome commitWithout(Set<Long> places, List<Catalog.Writable> tables, List<Write.KeyRead> moreReads) {
+        requireIntact();
+        List<RowChange> kept = IntStream.range(0, changes.size())
+                .filter(place -> !places.contains((long) place))
+                .mapToObj(changes::get)
+                .toList();
+        return database.commit(new Write(
+                tables, kept, Stream.concat(reads.stream(), moreReads.stream()).toList(), Optional.empty()));
     }
 
     @Override

@@ -113,8 +113,7 @@ public final class BlindWrites {
             }
         }
         Store.Table table = catalog.tables().get(delete.table().name()).store();
-        affected.count(transaction.countRows(table, deletions));
-        deletions.forEach(transaction::write);
+        affected.count(transaction.delete(table, deletions));
         return affected;
     }
 

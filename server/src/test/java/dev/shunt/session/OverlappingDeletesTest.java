@@ -1,0 +1,129 @@
+package dev.shunt.session;
+
+import static dev.shunt.pgwire.ServerRig.outcome;
+import static dev.shunt.pgwire.ServerRig.rows;
+import static dev.shunt.testing.Postgres.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.database.Write;
+import dev.shunt.pgwire.ServerRig;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A DELETE by key that commits has removed as many rows as it said. */
+class OverlappingDeletesTest {
+    private final ServerRig rig = new ServerRig();
+    private Connection one;
+    private Connection two;
+
+    @BeforeEach
+    void connect() throws SQLException {
+        one = rig.connect("preferQueryMode=simple");
+        two = rig.connect("preferQueryMode=simple");
+        execute(one, "INSERT INTO item (id) VALUES (1), (2)");
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        one.close();
+        two.close();
+        rig.close();
+    }
+
+    @Test
+    void onlyOneOfTwoTransactionsThatCountedARowCommits() throws SQLException {
+        execute(one, "BEGIN; INSERT INTO item (id) VALUES (7)");
+        assertThat(delete(one, "1")).isOne();
+        assertThat(delete(two, "1")).isOne();
+
+        assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
+        assertThat(ids()).isEqualTo("2");
+    }
+
+    @Test
+    void aStatementThatIsOvertakenCountsAgain() throws SQLException {
+        execute(one, "DELETE FROM item WHERE id = 2");
+        Write rival = rig.database().lastWrite();
+        execute(one, "INSERT INTO item (id) VALUES (2)");
+        overtakeNextCommit(rival);
+        assertThat(delete(two, "2, 9")).isZero();
+    }
+
+    @Test
+    void aRowThatItDidNotCountStays() throws SQLException {
+        execute(one, "BEGIN");
+        assertThat(delete(one, "1, 5")).isOne();
+        execute(two, "INSERT INTO item (id) VALUES (5)");
+
+        execute(one, "COMMIT");
+        assertThat(ids()).isEqualTo("2;5");
+    }
+
+    @Test
+    void itStillDoesNotConflictWithAWriteThatLeavesTheRowThere() throws SQLException {
+        execute(one, "BEGIN; DELETE FROM item WHERE id IN (1, 2, 9); INSERT INTO item (id, qty) VALUES (2, 1)");
+        execute(two, "INSERT INTO item (id) VALUES (1); DELETE FROM item WHERE id IN (2, 9)");
+        execute(two, "INSERT INTO item (id, qty) VALUES (2, 2)");
+
+        execute(one, "COMMIT");
+        execute(two, "FLUSH");
+        assertThat(rows(two, "SELECT id, qty FROM item")).isEqualTo("2,1");
+    }
+
+    @Test
+    void aCountThatWasRolledBackDoesNotMatter() throws SQLException {
+        execute(one, "BEGIN; SAVEPOINT s; DELETE FROM item WHERE id IN (1, 5); ROLLBACK TO s");
+        execute(one, "INSERT INTO item (id) VALUES (6), (7)");
+        execute(two, "DELETE FROM item WHERE id = 1; INSERT INTO item (id) VALUES (5)");
+
+        execute(one, "COMMIT");
+        assertThat(ids()).isEqualTo("2;5;6;7");
+    }
+
+    @Test
+    void aLargeTransactionIsRefusedToo() throws SQLException {
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 1");
+        execute(one, "INSERT INTO item (id, name) VALUES (7, repeat('x', 1100000))");
+        assertThat(delete(two, "1")).isOne();
+
+        assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    @ExpectedToFail("K5: a transaction of over 1 MiB can count a row that another deletes just as it commits")
+    void aLargeTransactionThatIsOvertakenAsItCommitsIsRefused() throws SQLException {
+        execute(one, "DELETE FROM item WHERE id = 2");
+        Write rival = rig.database().lastWrite();
+        execute(one, "INSERT INTO item (id) VALUES (2)");
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 2");
+        execute(one, "INSERT INTO item (id, name) VALUES (7, repeat('x', 1100000))");
+        overtakeNextCommit(rival);
+
+        assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
+    }
+
+    private void overtakeNextCommit(Write rival) {
+        rig.database().beforeCommit(() -> {
+            rig.database().beforeCommit(() -> {});
+            var _ = rig.database().commit(new Write(rival.tables(), rival.changes(), List.of(), Optional.empty()));
+        });
+    }
+
+    private static int delete(Connection connection, String ids) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return statement.executeUpdate("DELETE FROM item WHERE id IN (" + ids + ")");
+        }
+    }
+
+    private String ids() throws SQLException {
+        execute(two, "FLUSH");
+        return rows(two, "SELECT id FROM item ORDER BY id");
+    }
+}
