@@ -9,10 +9,12 @@ would be dropped first. It applies where a running or queued migration, not a ho
 
 - the folder started that migration, or the request's edit is its exact reverse, as with `--base`; or
 - the answer would be "No changes", to a folder without a base or to the same author; or
-- the definition is a table, and the same author sends a folder without a base.
+- the same author sends a folder without a base.
 
-A folder without a base that has other edits still keeps the changes to views that go live meanwhile, as [teams](../docs/teams.md) says.
+A folder without a base that has other edits still keeps what other authors make live meanwhile, as [teams](../docs/teams.md) says.
+At first it also kept its own author's edits of views, so a pipeline that deployed a commit, and then its revert with one more change, was left with the first.
 
-**Test.** `SecondThoughtsIT.takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt`.
+**Test.** `SecondThoughtsIT.takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt` and `takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo`.
 
-**Cost.** A folder without a base gets exit 3, and not "No changes", while anybody's migration runs.
+**Cost.** A folder without a base gets exit 3, and not "No changes", while anybody's migration runs. It also does while it lacks an unfinished edit
+by the same author, so people who share a login need folders with a base to work side by side.

@@ -117,6 +117,20 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo() {
+        String good = orders("", 0);
+        apply(good, LOSSY);
+        apply(orders("", 1), HOLD);
+        long queued = begin(request(orders("", 2), LOSSY), "ann").id();
+        PlanRequest more = request(good + "CREATE TABLE more (id INT PRIMARY KEY);", LOSSY);
+
+        assertThat(send(more, "ann").problem())
+                .hasValueSatisfying(
+                        problem -> assertThat(problem.message()).contains("shunt cancel " + queued, "large"));
+        assertThat(send(more, "bob").problem()).isEmpty();
+    }
+
+    @Test
     void aBaseThatCannotBeWrittenStopsAnApplyBeforeItBegins() throws IOException {
         apply(orders("", 0), LOSSY);
         Path folder = cluster.graph(KEPT);

@@ -45,17 +45,15 @@ final class Retractions {
                         && own.sqlAfter().equals(edit.sqlBefore()));
         boolean whole = request.plan().edits().isEmpty();
         boolean sameAuthor = request.author().equals(other.submission().author());
-        // A command that was killed may not have noted its migration, so before "no changes" the author's name is
-        // enough.
+        // A command that was killed may not have noted its migration, so before "no changes" the name is enough.
+        // A folder without a base that has other edits keeps what others make live meanwhile.
         boolean speaksForAll = planned.requested().ownMigrations().contains(other.id())
-                || (planned.edits().isEmpty() && (whole || sameAuthor));
-        // Otherwise a folder without a base keeps what goes live meanwhile, unless its own author puts data at stake.
-        boolean speaksForTables = whole && sameAuthor;
-        if (request.plan().sources().isEmpty() || !(speaksForAll || speaksForTables)) {
+                || (planned.edits().isEmpty() && (whole || sameAuthor))
+                || (whole && sameAuthor);
+        if (request.plan().sources().isEmpty() || !speaksForAll) {
             return reversed;
         }
         var folder = new GraphText(request.plan().sources());
-        return reversed.or(edit -> (speaksForAll || folder.isTable(edit.name()))
-                && folder.sqlOf(edit.name()).equals(edit.sqlBefore()));
+        return reversed.or(edit -> folder.sqlOf(edit.name()).equals(edit.sqlBefore()));
     }
 }
