@@ -9,6 +9,6 @@ session answers by its `SearchPath`. A prepared statement is bound again when th
 
 **Test.** `SearchPathTest`.
 
-**Cost.** A client whose path lacks `public` no longer finds that schema's tables by bare names, as in PostgreSQL. With several schemas of which
-`public` is not the first, a new table can hide an old one, so each write asks for the current catalog. That waits for the connection's last
-write to be published: for ingest, use a path of one schema.
+**Cost.** A client whose path lacks `public` no longer finds that schema's tables by bare names, as in PostgreSQL. A new table can hide one in a later
+schema of the path, so each write to such a table asks for the current catalog. That waits for the connection's last write to be published: for ingest,
+put the table's schema first. At first a path that began with `public` was exempt, and a `DELETE` just after a migration went to the hidden table.

@@ -225,14 +225,10 @@ final class DataStatements {
             transaction.makeRoom(
                     (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
         }
-        if (settings.searchPath().canShadow()) {
-            // The commit would not notice that a table has been made which hides the one that was written.
-            return transaction.currentCatalog();
-        }
         Catalog recent = transaction.recentCatalog();
+        BoundStatement bound;
         try {
-            statement.bind(recent, settings);
-            return recent;
+            bound = statement.bind(recent, settings);
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();
             if (current.equals(recent)) {
@@ -240,6 +236,16 @@ final class DataStatements {
             }
             return current;
         }
+        // The commit would not notice that a table has been made which hides the one that was written.
+        return namesWrittenOrRead(bound).anyMatch(settings.searchPath()::canShadow)
+                ? transaction.currentCatalog()
+                : recent;
+    }
+
+    private static Stream<String> namesWrittenOrRead(BoundStatement statement) {
+        return statement instanceof BoundStatement.Insert insert
+                ? Stream.concat(Stream.of(insert.table().name()), namesIn(insert.rows()))
+                : namesReadBy(statement);
     }
 
     /** Gives a snapshot from which the statement can read all that it names, and closes this one unless it is that. */

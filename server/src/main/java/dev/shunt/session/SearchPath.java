@@ -24,9 +24,10 @@ record SearchPath(List<String> schemas) {
                 .toList());
     }
 
-    /** Whether a migration can turn a bare name to another table, while the one that it meant stays as it is. */
-    boolean canShadow() {
-        return schemas.size() > 1 && !schemas.getFirst().equals(PUBLIC);
+    /** Whether a migration can turn a bare name that meant this table to another, while this one stays as it is. */
+    boolean canShadow(String table) {
+        int dot = table.indexOf('.');
+        return schemas.indexOf(dot < 0 ? PUBLIC : table.substring(0, dot)) > 0;
     }
 
     Schema over(Catalog names) {

@@ -90,6 +90,16 @@ class SearchPathTest {
     }
 
     @Test
+    void aNewTableInPublicHidesALaterOneAtOnceToo() throws SQLException {
+        String staged = TABLES + "CREATE TABLE staging.fresh (id INT PRIMARY KEY);";
+        rig.database().define(staged);
+        execute(connection, "SET search_path = public, staging; INSERT INTO fresh VALUES (1)");
+        rig.database().define(staged + "CREATE TABLE fresh (id INT PRIMARY KEY);");
+        execute(connection, "DELETE FROM fresh WHERE id = 1");
+        assertThat(rows(connection, "SELECT count(*) FROM staging.fresh")).isEqualTo("1");
+    }
+
+    @Test
     void aNewTableHidesALaterOneAtOnce() throws SQLException {
         execute(connection, "SET search_path = staging, public");
         rig.database().define(TABLES + "CREATE TABLE staging.every (id INT PRIMARY KEY);");
