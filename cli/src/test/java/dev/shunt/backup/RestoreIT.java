@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of what no migration or COPY would let in. They are written by hand, as some hold what only earlier builds stored. */
 class RestoreIT {
@@ -76,6 +78,25 @@ class RestoreIT {
         assertThat(query("TABLE total")).containsExactly(List.of("300000"));
         assertThat(query("SELECT name FROM shunt.views")).containsExactlyInAnyOrder(List.of("total"), List.of("pairs"));
         assertThat(query("SHOW TABLES")).hasSize(3);
+    }
+
+    @Test
+    void defaultsCannotTakeARowBeyondWhatARestoreTakes() {
+        var columns = new StringBuilder("id INT PRIMARY KEY");
+        var exits = new ArrayList<Integer>();
+        for (int column = 0; column < 5; column++) {
+            columns.append(", c%d TEXT DEFAULT repeat('x', 1900000)".formatted(column));
+            Path graph = cluster.graph("CREATE TABLE t (" + columns + ");");
+            exits.add(cluster.shunt("apply", graph.toString(), "--yes").exit());
+        }
+        assertThat(exits).containsExactly(0, 0, 0, 0, 3);
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail("W7: a row of over 12 MiB, as defaults could make it in earlier builds, cannot be restored")
+    void aRowThatDefaultsHaveMadeHugeComesBack() throws IOException {
+        restore("CREATE TABLE t (id INT PRIMARY KEY, body TEXT);", "1\t" + "x".repeat(13 << 20) + "\n");
     }
 
     private void restore(String graph, String rows) throws IOException {

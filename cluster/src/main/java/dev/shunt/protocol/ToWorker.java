@@ -18,6 +18,7 @@ import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.replica.Followers;
 import dev.shunt.replica.ShardReplicas;
+import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -44,6 +45,10 @@ public interface ToWorker {
     /** That it was asked also tells the node that this term's coordinator compares them. */
     @Since(2)
     Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
+
+    /** The users that the node has on its disk. */
+    @Since(2)
+    Endpoint<Void, Users> SAVED_USERS = new Endpoint<>("saved-users", Void.class, Users.class);
 
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);

@@ -17,7 +17,11 @@ public sealed interface Login {
 
     /** Throws unless this user may do {@code action}, which is named in the error. */
     default void require(Role needed, String action) {
-        Role held = role().orElseThrow(() -> new SqlException(
+        check(role(), needed, action);
+    }
+
+    private void check(Optional<Role> role, Role needed, String action) {
+        Role held = role.orElseThrow(() -> new SqlException(
                 SqlState.INVALID_AUTHORIZATION, "user \"" + name() + "\" has been dropped, or has a new password"));
         if (!held.includes(needed)) {
             throw new SqlException(
@@ -33,6 +37,15 @@ public sealed interface Login {
      */
     default void requireConfirmed(Role needed, String action, Duration patience) {
         require(needed, action);
+    }
+
+    /** As {@link #require}, but this node may have missed a change that another has not. */
+    default void requireAmongNodes(Role needed, String action) {
+        check(roleAmongNodes(), needed, action);
+    }
+
+    default Optional<Role> roleAmongNodes() {
+        return role();
     }
 
     /** The founder, on a node that has no credentials and so listens only on loopback. */
@@ -72,8 +85,16 @@ public sealed interface Login {
 
         @Override
         public Optional<Role> role() {
-            return source.noOlderThan(REVOCATION_DELAY)
-                    .find(name())
+            return roleIn(source.noOlderThan(REVOCATION_DELAY));
+        }
+
+        @Override
+        public Optional<Role> roleAmongNodes() {
+            return roleIn(source.newestAmongNodes());
+        }
+
+        private Optional<Role> roleIn(Users users) {
+            return users.find(name())
                     .filter(account -> account.since() == proved.since() && verifiers.contains(account.verifier()))
                     .map(Users.Account::role);
         }

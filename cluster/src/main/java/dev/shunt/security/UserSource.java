@@ -12,4 +12,9 @@ public interface UserSource {
 
     /** Waits until a coordinator has told the users at most {@code age} ago, or throws CLUSTER_UNAVAILABLE. */
     default void confirm(Duration age, Duration patience) {}
+
+    /** The newest that this node or any that answers remembers, for when there is no coordinator to ask. May block. */
+    default Users newestAmongNodes() {
+        return noOlderThan(Duration.ZERO);
+    }
 }

@@ -162,10 +162,11 @@ public final class Node {
         if (removed.isDone()) {
             return removed;
         }
+        var users = new SavedUsers(gateway, transport, newestShape::get, folder, new ThreadLoop("users"));
         transport.start();
         log.start();
-        var logins = new Logins(
-                usersOf(gateway, settings, folder), settings.credentials().map(Credentials::firstPassword));
+        users.start();
+        var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
         new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
@@ -200,9 +201,7 @@ public final class Node {
         }
     }
 
-    private static UserSource usersOf(Gateway gateway, NodeSettings settings, NodeFolder folder) throws IOException {
-        var users = new SavedUsers(gateway, folder, new ThreadLoop("users"));
-        users.start();
+    private static UserSource usersOf(SavedUsers users, NodeSettings settings) {
         if (!settings.allowFirstPassword()) {
             return users;
         }
@@ -218,6 +217,11 @@ public final class Node {
             @Override
             public void confirm(Duration age, Duration patience) {
                 users.confirm(age, patience);
+            }
+
+            @Override
+            public Users newestAmongNodes() {
+                return users.newestAmongNodes().withFirstPassword();
             }
         };
     }

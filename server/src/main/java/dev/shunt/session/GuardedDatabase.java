@@ -1,8 +1,11 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Procedures;
 import dev.shunt.admin.RecoveryApi;
+import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
@@ -109,6 +112,9 @@ public record GuardedDatabase(Database database, Login login) implements Databas
         } else {
             login.requireConfirmed(Procedures.roleFor(command), command, COMMAND_PATIENCE);
         }
+        if (command.equals(RecoveryApi.VOUCH.name())) {
+            login.requireAmongNodes(Procedures.roleFor(command), command);
+        }
         return switch (login) {
             case Login.Proved proved -> administerAs(proved, command, Json.with(request, "author", proved.name()));
             case Login.Trusted _ -> database.administer(command, request);
@@ -116,6 +122,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     private String administerAs(Login.Proved proved, String command, String request) {
+        if (command.equals(MigrationApi.APPLY.name())
+                && Requests.read(request, MigrationApi.ApplyRequest.class)
+                        .token()
+                        .startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
+            login.require(Role.ADMIN, "a restore's migration");
+        }
         String reply = database.administer(command, request);
         if (command.equals(UserApi.CHANGE_OWN_PASSWORD.name())) {
             proved.changedPasswordTo(

@@ -11,6 +11,7 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,19 @@ class StoredValuesTest {
         execute(connection, wrap);
         assertThat(outcome(connection, wrap)).isEqualTo("54000");
         assertThat(rows(connection, "SELECT v::text::jsonb = v FROM t")).isEqualTo("t");
+    }
+
+    @Test
+    void aSmallRowThatPrintsTooLongForABackupIsNotStored() throws SQLException {
+        String numbers = String.join(",", Collections.nCopies(5_000, "1e-16000"));
+        define("JSONB");
+        assertThat(outcome(connection, "INSERT INTO t VALUES (1, '[" + numbers + "]')"))
+                .isEqualTo("54000");
+        assertThat(outcome(connection, "INSERT INTO t VALUES (1, '[1e-16000, 1e131071]')"))
+                .isEqualTo("ok");
+        define("NUMERIC[]");
+        assertThat(outcome(connection, "INSERT INTO t VALUES (1, '{" + numbers + "}')"))
+                .isEqualTo("54000");
     }
 
     static Stream<Arguments> beyondTheLimits() {

@@ -6,19 +6,38 @@ import java.util.Map;
 
 /** Functions can make values that no text may give. A table takes few of those now, but earlier builds stored them all. */
 public final class StoredValues {
+    /** A number of a few bytes can print as 100,000 digits, and a backup holds each row as one line of text. */
+    private static final long MAX_ROW_DIGITS = 8 << 20;
+
     private StoredValues() {}
 
-    /** Throws if the value must not go into a table. */
-    public static void check(Object value) {
+    /** Throws if the row must not go into a table. */
+    public static void check(Object[] row) {
+        long digits = 0;
+        for (Object value : row) {
+            digits += checkedDigits(value);
+        }
+        if (digits > MAX_ROW_DIGITS) {
+            throw new SqlException(
+                    SqlState.LIMIT_EXCEEDED, "a row's numbers may have at most " + MAX_ROW_DIGITS + " digits in all");
+        }
+    }
+
+    private static long checkedDigits(Object value) {
         if (value instanceof BigDecimal number) {
-            if (number.precision() - number.scale() > Numerics.MAX_INTEGER_DIGITS) {
+            long whole = (long) number.precision() - number.scale();
+            if (whole > Numerics.MAX_INTEGER_DIGITS) {
                 throw new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "value overflows numeric format");
             }
+            return Math.max(whole, 1) + Math.max(number.scale(), 0);
         } else if (value instanceof Jsonb json) {
-            checkNode(json.node(), 0);
+            return checkedDigits(json.node(), 0);
         } else if (value instanceof ArrayValue array) {
-            array.elements().forEach(StoredValues::check);
+            return array.elements().stream()
+                    .mapToLong(StoredValues::checkedDigits)
+                    .sum();
         }
+        return 0;
     }
 
     /** Reads back what {@link ValueText#format} gave for a stored value, without the limits on new ones. */
@@ -47,17 +66,18 @@ public final class StoredValues {
     }
 
     /** Nodes are walked by recursion, so a row that is nested ever deeper could at last not be read at all. */
-    private static void checkNode(Object node, int depth) {
+    private static long checkedDigits(Object node, int depth) {
         if ((node instanceof Map<?, ?> members ? members.values() : node) instanceof Collection<?> children) {
             if (depth == JsonText.MAX_DEPTH) {
                 throw new SqlException(
                         SqlState.LIMIT_EXCEEDED, "a stored jsonb may be nested at most " + depth + " deep");
             }
+            long digits = 0;
             for (Object child : children) {
-                checkNode(child, depth + 1);
+                digits += checkedDigits(child, depth + 1);
             }
-        } else {
-            check(node);
+            return digits;
         }
+        return checkedDigits(node);
     }
 }

@@ -9,9 +9,12 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.Refusal;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Gives each column of an altered table its slot, in the columns' order.
@@ -21,6 +24,9 @@ import java.util.List;
  * from the old one, converted, where the new is NULL. A write fills only the new, so no row has it in both.
  */
 final class Slots {
+    /** With the 2 MiB that a row may have when it is written, this is within what a restore takes. */
+    private static final long MAX_DEFAULT_BYTES = 9 << 20;
+
     private final Writable before;
     private final TableDefinition table;
     private final List<Integer> slots = new ArrayList<>();
@@ -67,6 +73,15 @@ final class Slots {
     }
 
     Writable table() {
+        // A table that is beyond it already can still be changed in other ways.
+        long defaultBytes = bytesOfDefaults(slots, missingValues);
+        if (defaultBytes > MAX_DEFAULT_BYTES
+                && defaultBytes > bytesOfDefaults(before.slots(), before.store().missingValues())) {
+            throw new Refusal(
+                    ("Cannot add columns to %s: their defaults would add over %d bytes to a row that is there,"
+                                    + " and a backup of it could not be restored. Give them smaller defaults.")
+                            .formatted(table.name(), MAX_DEFAULT_BYTES));
+        }
         var store = new Store.Table(before.store().id(), before.store().keyColumns(), List.copyOf(missingValues));
         return new Writable(table, store, List.copyOf(slots), List.copyOf(conversions));
     }
@@ -74,6 +89,17 @@ final class Slots {
     static Refusal refusal(String action, String why) {
         return new Refusal("Cannot %s: %s. Add a new column or table, copy the data to it, and drop the old one."
                 .formatted(action, why));
+    }
+
+    /** Each as it is stored or as text, whichever is longer. */
+    private static long bytesOfDefaults(List<Integer> slots, List<Expression.Constant> missingValues) {
+        return slots.stream()
+                .map(slot -> missingValues.get(slot).value())
+                .filter(Objects::nonNull)
+                .mapToLong(value -> Math.max(
+                        RowCodec.encode(new Object[] {value}).length,
+                        ValueText.format(value).length()))
+                .sum();
     }
 
     private void take(Expression.Constant missingValue) {

@@ -50,9 +50,7 @@ public final class RowEncoder {
 
     /** A row of a table without a declared key is a new one, unless it brings its id. */
     public RowChange upsert(Object[] given) {
-        for (Object value : given) {
-            StoredValues.check(value);
-        }
+        StoredValues.check(given);
         return restored(given);
     }
 
