@@ -27,3 +27,20 @@ took. One that is behind looks once for its whole backlog, and holds that in one
 So does `ALTER TYPE ... ADD VALUE`, as the catalog does not tell whether the label was
 renamed since. The position has two more fields, written at any feature level: it is JSON, of which an older release skips what it does not know.
 A table whose position lacks them is copied again, so each is once after the upgrade, which also mends those that these bugs left wrong.
+
+## What the fix first missed
+
+| How it showed | Fix |
+|---|---|
+| A rewrite in the transaction of a `TRUNCATE` was hidden by a later change to the same column | A truncation explains a file only if no column was altered then or later |
+| `INT` to `OID` keeps the file, and prints other values | Each column's type is compared |
+| Rows that were written while two columns had each other's names kept the wrong values | The names in the stream must have the order of the catalog's numbers |
+| A new column outside the publication's column list stayed NULL, and the source streamed | It stops, as it would at its next start |
+| A subtransaction far after its parent made a partition, and truncated it in place | A new partition is judged when the stream has reached it, by all later numbers |
+| A table that needed copy after copy never landed if another was truncated as often, as it waited for that one's reading | When a copy is spoilt before it lands, all tables are copied |
+
+`OriginChangesTest` has each. **Cost.** A copy after any change of type but between `VARCHAR` and `TEXT`, and after a `TRUNCATE` that a change to a
+column follows before the source has looked. A source that is behind holds its backlog in one transaction if a new partition lies in it.
+
+**The new fields at feature level 1.** A cluster with nodes of `40f579d` and of this release passed a source back and forth. The older nodes skip the
+fields and drop them, so each move to a newer coordinator costs a copy. To hold them back would leave these bugs in force until the level is raised.

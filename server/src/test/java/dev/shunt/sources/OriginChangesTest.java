@@ -30,6 +30,7 @@ class OriginChangesTest {
         PARTED("""
                 CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL) PARTITION BY RANGE (id);
                 CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (100); INSERT INTO t VALUES (1, 1), (2, 2)"""),
+        WIDE("CREATE TABLE t (id INT PRIMARY KEY, w INT, v INT); INSERT INTO t VALUES (1, 10, 1)"),
         ENUM("CREATE TABLE t (id INT PRIMARY KEY, v state); INSERT INTO t VALUES (1, 'open')"),
         NESTED("CREATE TABLE t (id INT PRIMARY KEY, v states); INSERT INTO t VALUES (1, '{open}')"),
         COMPOSITE("CREATE TABLE t (id INT PRIMARY KEY, v pair); INSERT INTO t VALUES (1, '(1)')");
@@ -66,6 +67,9 @@ class OriginChangesTest {
             PLAIN     | CREATE UNIQUE INDEX i ON t (v); ALTER TABLE t REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1 / ALTER TABLE t REPLICA IDENTITY DEFAULT
             PLAIN     | ALTER TABLE t DROP CONSTRAINT t_pkey, REPLICA IDENTITY FULL / INSERT INTO t VALUES (1, 10) / DELETE FROM t WHERE v = 10 / ALTER TABLE t ADD PRIMARY KEY (id)
             PLAIN     | TRUNCATE t; INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER v TYPE INT USING v * 100
+            PLAIN     | TRUNCATE t; INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER v TYPE INT USING v * 100 / ALTER TABLE t ALTER v DROP NOT NULL
+            PLAIN     | INSERT INTO t VALUES (3, -1) / ALTER TABLE t ALTER v TYPE OID
+            PLAIN     | ALTER TABLE t RENAME v TO o; ALTER TABLE t ADD v INT / UPDATE t SET v = 9 / ALTER TABLE t DROP v; ALTER TABLE t RENAME o TO v
             ENUM      | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
             ENUM      | ALTER TYPE state ADD VALUE 'new' / INSERT INTO t VALUES (2, 'new') / ALTER TYPE state RENAME VALUE 'new' TO 'newer'
             NESTED    | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
@@ -141,6 +145,85 @@ class OriginChangesTest {
                 server.execute("TRUNCATE p0; INSERT INTO t VALUES (3, 3)", "SELECT pg_sleep(0.1)");
                 assertThat(server.rows("t")).containsExactly("3 3");
             });
+        }
+    }
+
+    @Test
+    void aTableThatNeedsCopyAfterCopyMovesOnThoughAnotherIsTruncatedAsOften() throws SQLException {
+        try (FollowedServer server = follow(Table.PARTED)) {
+            server.pause();
+            server.execute("INSERT INTO t VALUES (3, 3)", "TRUNCATE p0", "INSERT INTO t VALUES (4, 4)");
+            server.declare("t", "u");
+            // The copy's lock is waited for here, so that the changes come just after each copy.
+            eventually(() -> {
+                for (int round = 0; round < 20; round++) {
+                    server.execute("""
+                            DO $$ BEGIN FOR i IN 1..500 LOOP
+                                EXIT WHEN EXISTS (SELECT FROM pg_locks WHERE relation = 'p0'::regclass AND mode = 'AccessShareLock');
+                                PERFORM pg_sleep(0.001);
+                            END LOOP; TRUNCATE p0; TRUNCATE u; INSERT INTO t VALUES (4, 4); END $$""");
+                }
+                assertThat(server.rows("t")).containsExactly("4 4");
+            });
+        }
+    }
+
+    @Test
+    void changesFromWhileTwoColumnsHadEachOthersNamesAreNotKept() throws SQLException {
+        String swap = "ALTER TABLE t RENAME v TO x; ALTER TABLE t RENAME w TO v; ALTER TABLE t RENAME x TO w";
+        try (FollowedServer server = follow(Table.WIDE)) {
+            server.pause();
+            server.execute(swap, "INSERT INTO t VALUES (2, 20, 2)", swap);
+            server.declare("t", "u");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 1", "2 2");
+        }
+    }
+
+    @Test
+    void columnsThatOnlyTheServerHasComeAndGoWithoutACopy() throws SQLException {
+        try (FollowedServer server = follow(Table.WIDE)) {
+            server.pause();
+            server.execute(
+                    "UPDATE t SET v = 2",
+                    "ALTER TABLE t ADD x INT, ALTER v SET NOT NULL",
+                    "UPDATE t SET v = 3",
+                    "ALTER TABLE t DROP w",
+                    "UPDATE t SET v = 4");
+            server.declare("t", "u");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 4");
+            assertThat(server.status().changes()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aColumnThatTheServerGainsOutsideItsColumnListStopsTheSource() throws SQLException {
+        try (var server = new FollowedServer(
+                HERE, "CREATE TABLE t (id INT PRIMARY KEY); CREATE PUBLICATION shunt FOR TABLE t (id)")) {
+            server.follow("t");
+            server.execute("ALTER TABLE t ADD v INT; INSERT INTO t VALUES (1, 1)");
+            server.await(State.STOPPED, "not published");
+            assertThat(server.rows("t")).isEmpty();
+        }
+    }
+
+    @Test
+    void aPartitionThatALateSubtransactionMakesAndTruncatesIsNoticed() throws SQLException {
+        try (FollowedServer server = follow(Table.PARTED)) {
+            server.pause();
+            // Each message takes a subtransaction's number, which is given up at once.
+            server.execute("""
+                    DO $$ BEGIN
+                        FOR i IN 1..1050000 LOOP
+                            BEGIN PERFORM pg_logical_emit_message(true, '', ''); RAISE SQLSTATE 'P0001';
+                            EXCEPTION WHEN raise_exception THEN END;
+                        END LOOP;
+                        BEGIN %s; INSERT INTO t VALUES (101, 1); TRUNCATE p1; EXCEPTION WHEN raise_exception THEN END;
+                    END $$""".formatted(NEW_PARTITION));
+            server.declare("t", "u");
+            server.catchUp();
+            server.awaitSame("t");
         }
     }
 

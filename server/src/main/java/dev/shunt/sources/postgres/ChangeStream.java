@@ -180,9 +180,18 @@ final class ChangeStream {
     /** Drops all that is not committed, as any of it may have come after the trouble, and notes the broken tables. */
     private Halt abandon(Position broken, String why) {
         Position committed = sink.record().positionAs(Position.class).orElseThrow();
+        // A table's copy may be spoilt while it waits for the others, time after time. One of them all waits for
+        // nothing.
+        boolean again = false;
+        for (Map.Entry<Integer, Copy> table : broken.tables().entrySet()) {
+            again |= table.getValue().lsn().isEmpty()
+                    && committed.tables().get(table.getKey()).lsn().isEmpty();
+        }
         for (Map.Entry<Integer, Copy> table : broken.tables().entrySet()) {
             if (table.getValue().isBroken()) {
                 committed = committed.with(table.getKey(), table.getValue());
+            } else if (again) {
+                committed = committed.with(table.getKey(), table.getValue().unfinished());
             }
         }
         sink.rollBack();

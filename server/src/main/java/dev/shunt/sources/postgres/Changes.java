@@ -22,6 +22,9 @@ final class Changes {
     private final Position start;
     private final List<Origin> origins;
     private final Map<Long, Table> tables = new HashMap<>();
+    /** By table, the columns of a description that no followed change has used yet. */
+    private final Map<Long, List<String>> unusedLayouts = new HashMap<>();
+
     private final GapWatch gaps;
     private final ResumeCheck resume;
     private final long holdUntil;
@@ -101,7 +104,10 @@ final class Changes {
                 described = Optional.of(relation);
                 origins.stream()
                         .filter(origin -> origin.oid() == relation.oid())
-                        .forEach(origin -> tables.put(relation.oid(), match(origin.target(), relation)));
+                        .forEach(origin -> {
+                            tables.put(relation.oid(), match(origin.target(), relation));
+                            unusedLayouts.put(relation.oid(), relation.columns());
+                        });
             }
             case PgOutputMessage.Insert(long oid, Tuple row) -> change(oid, "insert", row, table -> insert(table, row));
             case PgOutputMessage.Update update ->
@@ -149,6 +155,7 @@ final class Changes {
             if (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get()))) {
                 throw new CopyNeeded(table.target, "the server has named its rows by another key");
             }
+            Optional.ofNullable(unusedLayouts.remove(oid)).ifPresent(columns -> gaps.described(oid, columns));
             partition.ifPresent(relation -> gaps.written(oid, relation.oid(), current.transaction()));
             try {
                 action.accept(table);

@@ -27,7 +27,7 @@ record Coverage(
     /**
      * @param key the constraint or index that keeps the key unique; empty if there is none
      * @param attachments for each partition, the transaction that made it one
-     * @param types for each column that holds enums or composites, a digest of their labels and fields
+     * @param types for each column that is not text, a digest of its type, with the labels and fields that this holds
      */
     record Structure(String key, Map<Long, Long> attachments, Map<String, String> types) {}
 
@@ -36,7 +36,7 @@ record Coverage(
      *
      * @param hasItsName whether the name in the declaration is still this table's
      * @param unsent the partitions with rows that the stream does not bring: they came with them, or have no log
-     * @param writers for each of the files, the transaction that made it, unless that also altered a column
+     * @param writers for each of the files, the transaction that made it, unless a column was altered then or later
      * @param defaulted the columns that were added with a value for the rows that were there
      */
     record Reading(

@@ -21,7 +21,7 @@ import java.util.Set;
 final class GapWatch {
     private static final int TRUNCATIONS_KEPT = 16;
     private static final int MOST_READINGS = 50;
-    /** How far a subtransaction's number is taken to be from its parent's. With no bound, very old ones would seem later. */
+    /** How far a subtransaction is taken to be from its parent, for a known partition. Very old numbers would seem later. */
     private static final long SUBTRANSACTION_SPAN = 1 << 20;
     /** How many times as long as a look has taken the server is then left alone, unless a commit is due. */
     private static final int REST = 3;
@@ -30,12 +30,19 @@ final class GapWatch {
 
     private record Written(long table, long partition, long transaction) {}
 
+    private record Layout(long table, List<String> columns) {}
+
     private final Server server;
     private final List<Origin> origins;
     /** By table, the last transactions in which the stream has truncated it. */
     private final Map<Long, Deque<Long>> truncations = new HashMap<>();
     /** The partitions that the stream has named since the last look. */
     private final Set<Written> written = new HashSet<>();
+
+    /** The names under which the stream has brought each table's rows since the last look. */
+    private final Set<Layout> layouts = new HashSet<>();
+    /** By table, the numbers that its columns had when this run first saw them. The stream may still bring dropped ones. */
+    private final Map<Long, Map<String, Integer>> formerColumns = new HashMap<>();
 
     private Optional<Readings> waiting = Optional.empty();
     private long checkedUpTo = -1;
@@ -62,6 +69,11 @@ final class GapWatch {
         written.add(new Written(table, partition, transaction));
     }
 
+    /** Columns may have had each other's names for a while, and then only this tells of it. */
+    void described(long table, List<String> columns) {
+        layouts.add(new Layout(table, columns));
+    }
+
     /** The place at which the stream must next be reviewed, if a reading waits for it. */
     Optional<Long> awaited() {
         return waiting.map(Readings::lsn);
@@ -77,7 +89,7 @@ final class GapWatch {
      */
     Optional<Position> review(Position position) throws SQLException {
         if (waiting.isEmpty()) {
-            if (position.lsn() <= checkedUpTo && written.isEmpty()) {
+            if (position.lsn() <= checkedUpTo && written.isEmpty() && layouts.isEmpty()) {
                 return Optional.of(position);
             }
             long start = System.nanoTime();
@@ -93,17 +105,23 @@ final class GapWatch {
             }
             waiting = Optional.of(locate(tables, position));
         }
-        return waiting.filter(readings -> readings.lsn <= position.lsn())
-                .map(readings -> judge(position, origins, readings));
+        Readings readings = waiting.orElseThrow();
+        return readings.lsn <= position.lsn() ? Optional.of(judge(position, origins, readings)) : Optional.empty();
     }
 
-    /** A column that is noted early would be missed in the changes that came before it. */
+    /** A column that is noted early would be missed in the changes that came before it, and a partition would not seem new. */
     private boolean isAheadOfStream(Position position, Origin origin, Coverage.Reading reading) {
-        List<String> known = position.copyOf(origin.target()).columns();
+        Set<Long> partitions =
+                position.copyOf(origin.target()).coverage().attachments().keySet();
         return !hasSameFiles(position, origin, reading)
-                || origin.target().columnNames().stream()
-                        .anyMatch(
-                                column -> reading.coverage().columns().containsKey(column) && !known.contains(column));
+                || gainsColumn(position, origin, reading)
+                || !partitions.containsAll(reading.coverage().attachments().keySet());
+    }
+
+    private static boolean gainsColumn(Position position, Origin origin, Coverage.Reading reading) {
+        List<String> known = position.copyOf(origin.target()).columns();
+        return origin.target().columnNames().stream()
+                .anyMatch(column -> reading.coverage().columns().containsKey(column) && !known.contains(column));
     }
 
     /** Finds a place at which a reading is true: one between two that are equal. */
@@ -131,32 +149,63 @@ final class GapWatch {
         return tables;
     }
 
-    private Position judge(Position position, List<Origin> judged, Readings readings) {
+    private Position judge(Position position, List<Origin> judged, Readings readings) throws SQLException {
         Position next = position;
         for (Origin origin : judged) {
             Coverage.Reading reading = readings.tables.get(origin);
+            Coverage earlier = position.copyOf(origin.target()).coverage();
+            if (gainsColumn(position, origin, reading)
+                    && earlier.gapBefore(reading).isEmpty()) {
+                // It stops the source if the column is not published.
+                Origin.find(server, origin.name(), origin.target());
+            }
             boolean sameRows = hasSameFiles(position, origin, reading)
+                    && keptItsNames(origin, earlier, reading.coverage())
                     && written.stream()
                             .filter(write -> write.table == origin.oid())
-                            .allMatch(write -> isKept(write, reading));
+                            .allMatch(write -> isKept(write, earlier, reading));
             next = next.with(
                     origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin.target()));
         }
         written.clear();
+        layouts.clear();
         waiting = Optional.empty();
         checkedUpTo = judged.equals(origins) ? readings.lsn : checkedUpTo;
         return next;
+    }
+
+    /** The stream has the columns in the order of their numbers. False if it had a name that neither look has, or another order. */
+    private boolean keptItsNames(Origin origin, Coverage earlier, Coverage later) {
+        Map<String, Integer> former = formerColumns.computeIfAbsent(origin.oid(), _ -> new HashMap<>());
+        earlier.columns().forEach(former::putIfAbsent);
+        return layouts.stream()
+                .filter(layout -> layout.table == origin.oid())
+                .allMatch(layout -> isInOrder(layout.columns, later.columns(), former)
+                        || isInOrder(layout.columns, former, later.columns()));
+    }
+
+    private static boolean isInOrder(List<String> columns, Map<String, Integer> numbers, Map<String, Integer> others) {
+        int last = 0;
+        for (String column : columns) {
+            int number = numbers.getOrDefault(column, others.getOrDefault(column, 0));
+            if (number <= last) {
+                return false;
+            }
+            last = number;
+        }
+        return true;
     }
 
     /**
      * False if the partition is gone, or if the transaction that wrote it may have made its file too: that one can truncate
      * it and keep the file. Its subtransactions have later numbers, which wrap around.
      */
-    private boolean isKept(Written write, Coverage.Reading reading) {
+    private boolean isKept(Written write, Coverage earlier, Coverage.Reading reading) {
         Long attached = reading.coverage().attachments().get(write.partition);
+        long span = earlier.attachments().containsKey(write.partition) ? SUBTRANSACTION_SPAN : Integer.MAX_VALUE;
         return attached != null
                 && !truncations.get(write.table).contains(write.transaction)
-                && Integer.toUnsignedLong((int) (attached - write.transaction)) > SUBTRANSACTION_SPAN;
+                && Integer.toUnsignedLong((int) (attached - write.transaction)) > span;
     }
 
     private boolean hasSameFiles(Position position, Origin origin, Coverage.Reading reading) {

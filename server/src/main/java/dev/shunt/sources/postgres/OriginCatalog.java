@@ -46,17 +46,21 @@ record OriginCatalog(Connection connection, String publication) {
                     AND attnum > 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint), i.xmin::text
                 FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition)
             SELECT oid, attachment, CASE WHEN relkind = 'r' THEN relfilenode END,
-                CASE WHEN NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0 AND a.xmin = c.xmin)
+                CASE WHEN NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0
+                    AND age(a.xmin) BETWEEN 0 AND age(c.xmin))
                     THEN c.xmin END,
                 CASE WHEN relkind = 'p' THEN false WHEN relkind <> 'r' OR relpersistence <> 'p' THEN true
                     WHEN attached AND oid <> ALL (?::oid[]) THEN pg_relation_size(oid) > 0 END
             FROM tree JOIN pg_class c USING (oid)""";
 
-    /** Arrays, domains, composites and ranges may all hold an enum. The server's own types have numbers below 16384. */
+    /**
+     * Arrays, domains, composites and ranges may all hold an enum. The server's own types have numbers below 16384. Some
+     * changes of type keep the file and yet print its values otherwise, but not one between VARCHAR and TEXT.
+     */
     private static final String COLUMNS = """
             SELECT attname, attnum, EXISTS (SELECT FROM pg_attribute part
                 WHERE part.attrelid = ANY (?::oid[]) AND part.attname = a.attname AND part.atthasmissing),
-                CASE WHEN atttypid >= 16384 THEN (
+                concat_ws(':', nullif(nullif(atttypid, 'text'::regtype), 'varchar'::regtype), CASE WHEN atttypid >= 16384 THEN (
                     WITH RECURSIVE used AS (SELECT a.atttypid AS oid UNION SELECT held FROM used JOIN pg_type t USING (oid),
                         LATERAL (VALUES (typelem), (typbasetype)
                             UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0
@@ -64,7 +68,7 @@ record OriginCatalog(Connection connection, String publication) {
                     SELECT string_agg(mark, ',' ORDER BY mark) FROM (
                         SELECT e.oid || '/' || e.xmin FROM used JOIN pg_enum e ON enumtypid = used.oid
                         UNION ALL SELECT f.attrelid || '.' || f.attnum FROM used JOIN pg_type USING (oid)
-                        JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0 AND NOT f.attisdropped) marks (mark)) END
+                        JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0 AND NOT f.attisdropped) marks (mark)) END)
             FROM pg_attribute a WHERE attrelid = ?::oid AND attnum > 0""";
 
     /** {@code name} is the table's in the declaration. Partitions that {@code earlier} lacks are new. */
@@ -98,7 +102,7 @@ record OriginCatalog(Connection connection, String publication) {
             if (column[2].equals("t")) {
                 defaulted.add(column[0]);
             }
-            if (column[3] != null) {
+            if (!column[3].isEmpty()) {
                 types.put(
                         column[0],
                         UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
