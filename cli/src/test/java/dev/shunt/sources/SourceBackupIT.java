@@ -78,6 +78,31 @@ class SourceBackupIT {
         }
     }
 
+    @Test
+    void aColumnThatWasDroppedAndAddedAgainJustBeforeTheBackupIsFilled() throws Exception {
+        String wide = "CREATE TABLE orders (id BIGINT PRIMARY KEY, size INT);";
+        String backup = folder.resolve("backup").toString();
+        try (var upstream = new Upstream();
+                SourceRig original = rig("original", 1);
+                SourceRig restored = rig("restored", 1)) {
+            upstream.execute(wide + "INSERT INTO orders VALUES (1, 7)");
+            var sources = Map.of("orders", upstream.source(Optional.empty(), "orders"));
+            original.cluster.apply(wide);
+            original.declare(sources);
+            original.await("orders", State.STREAMING, "");
+            original.declare(Map.of());
+            original.cluster.apply(wide.replace(", size INT", ""), "--allow-data-loss");
+            original.cluster.apply(wide);
+            assertThat(original.cluster.shunt("backup", backup, "--keep-slots").exit())
+                    .isZero();
+
+            assertThat(restored.cluster.shunt("restore", backup).exit()).isZero();
+            restored.declare(sources);
+            restored.await("orders", State.STREAMING, "");
+            assertThat(restored.query("TABLE orders")).isEqualTo(upstream.query("TABLE orders"));
+        }
+    }
+
     private static void awaitEachOnce(SourceRig rig, long rows) {
         for (String name : List.of("orders", "scans")) {
             rig.awaitRows("SELECT count(*) FROM " + name, Long.toString(rows));

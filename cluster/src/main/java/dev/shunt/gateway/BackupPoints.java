@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.SavedSources;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.codec.Codec;
 import dev.shunt.protocol.ToCoordinator;
@@ -67,7 +68,9 @@ final class BackupPoints {
         var sources = new TreeMap<String, String>();
         coordinator.ask(ToCoordinator.SOURCE_OFFSETS, snapshot.point()).all().stream()
                 .filter(sourceOffset -> !sourceOffset.text().isEmpty())
-                .forEach(sourceOffset -> sources.put(sourceOffset.name(), sourceOffset.text()));
+                .forEach(sourceOffset -> sources.put(
+                        sourceOffset.name(),
+                        SavedSources.withoutDroppedColumns(sourceOffset.text(), snapshot.catalog())));
         var tables = new TreeMap<String, Integer>();
         snapshot.catalog()
                 .tables()
