@@ -12,4 +12,7 @@
 **Cost.** One more request for each topic and second. Rows without a key that a client, a restore or an earlier release wrote match no record,
 so the source stops where it would read their topic again, until they are deleted. A Debezium update of a table without a key is unreadable; it used to add a row.
 
-**Still open.** Kafka's transactions are not kept whole. A consumer is not told where one ends, and its markers reach the partitions at different times.
+**W12 again.** A column that was dropped and added again under one name, before the source next committed, was taken for the old one after
+a restore. The backup now leaves dropped columns out of the source's record (`SavedSources`; `SourceBackupIT`). Older backups still have them.
+
+Kafka's transactions have [an entry of their own](bug-kafka-transactions-in-parts.md).

@@ -36,6 +36,9 @@ class KafkaSourceIT {
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
+            CREATE TABLE spanning (id INT PRIMARY KEY);
+            CREATE TABLE overlapping (id INT PRIMARY KEY);
+            CREATE TABLE relayed (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
@@ -271,7 +274,6 @@ class KafkaSourceIT {
     }
 
     @Test
-    @ExpectedToFail("Kafka's transactions: their records land one by one, so a part of one can be read")
     void aTransactionLandsWholeOrNotAtAll() throws Exception {
         broker.createTopic("paired", 1);
         try (Producer<String, String> pairs = broker.producer(Map.of("transactional.id", "pairs"))) {
@@ -284,6 +286,60 @@ class KafkaSourceIT {
         follow("paired", Format.JSON, Optional.empty());
         rig.await("source", State.STOPPED, "column id");
         assertThat(rig.query("TABLE paired")).isEmpty();
+    }
+
+    @Test
+    void aTransactionOverSeveralPartitionsAndFetchesIsReadWhole() throws Exception {
+        broker.createTopic("spanning", 3);
+        follow("spanning", Format.JSON, Optional.empty());
+        rig.await("source", State.STREAMING, "");
+        try (Producer<String, String> large = broker.producer(Map.of("transactional.id", "large"))) {
+            large.initTransactions();
+            large.beginTransaction();
+            for (int id = 0; id < 60_000; id++) {
+                var _ = large.send(new ProducerRecord<>("spanning", id % 3, null, "{\"id\": " + id + "}"));
+            }
+            large.commitTransaction();
+        }
+        eventually(() -> assertThat(rig.status("source").changes()).isPositive());
+        assertThat(rig.query("SELECT count(*) FROM spanning")).containsExactly(List.of("60000"));
+    }
+
+    @Test
+    @ExpectedToFail("Kafka's transactions: while they overlap without a pause, some land in part")
+    void transactionsThatAlwaysOverlapLandWhole() throws Exception {
+        broker.createTopic("overlapping", 1);
+        try (Producer<String, String> first = broker.producer(Map.of("transactional.id", "first"));
+                Producer<String, String> second = broker.producer(Map.of("transactional.id", "second"))) {
+            first.initTransactions();
+            second.initTransactions();
+            follow("overlapping", Format.JSON, Optional.empty());
+            var record = new ProducerRecord<String, String>("overlapping", "{\"id\": 1}");
+            first.beginTransaction();
+            first.send(record).get();
+            // Each has two records, and one of the next lies between them.
+            List<Producer<String, String>> turns = List.of(first, second);
+            for (int turn = 0; turn < 2_000 && rig.status("source").changes() == 0; turn++) {
+                Producer<String, String> next = turns.get((turn + 1) % 2);
+                next.beginTransaction();
+                next.send(record).get();
+                turns.get(turn % 2).send(record).get();
+                turns.get(turn % 2).commitTransaction();
+            }
+            assertThat(rig.status("source").changes()).isPositive().isEven();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Debezium's transactions: no record says that it is the last, so they land one by one")
+    void aTransactionOfDebeziumsDatabaseLandsWholeOrNotAtAll() throws Exception {
+        String change = "{\"op\":\"c\",\"source\":{\"txId\":7},\"after\":{\"id\":%s}}";
+        broker.createTopic("relayed", 1);
+        send("relayed", null, change.formatted("1"));
+        send("relayed", null, change.formatted("1.5"));
+        follow("relayed", Format.DEBEZIUM, Optional.empty());
+        rig.await("source", State.STOPPED, "column id");
+        assertThat(rig.query("TABLE relayed")).isEmpty();
     }
 
     @Test

@@ -37,6 +37,7 @@ public final class KafkaReader {
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Sink sink;
+    private final TransactionGate gate;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
     private Offsets committed;
@@ -46,6 +47,7 @@ public final class KafkaReader {
         this.admin = admin;
         this.consumer = consumer;
         this.sink = sink;
+        gate = new TransactionGate(() -> admin.endsOf(allPartitions()), ends -> lag(offsets(), ends) == 0);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -141,8 +143,12 @@ public final class KafkaReader {
 
     private void replay() {
         Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
-        for (long left = lag(offsets(), ends); left > 0; left = lag(offsets(), ends)) {
+        for (long left = lag(offsets(), ends); left > 0 || gate.isClosed(); left = lag(offsets(), ends)) {
             sink.report(State.COPYING, "reading the topics again", Optional.of(left));
+            if (left == 0) {
+                // The gate may wait for a partition that is new.
+                assignPartitions();
+            }
             poll();
         }
         requireSameTopics();
@@ -155,9 +161,7 @@ public final class KafkaReader {
 
     private void assignPartitions() {
         requireSameTopics();
-        List<TopicPartition> partitions = topics.keySet().stream()
-                .flatMap(topic -> partitionsOf(topic).stream())
-                .toList();
+        List<TopicPartition> partitions = allPartitions();
         if (partitions.equals(assigned)) {
             return;
         }
@@ -174,6 +178,12 @@ public final class KafkaReader {
         }
     }
 
+    private List<TopicPartition> allPartitions() {
+        return topics.keySet().stream()
+                .flatMap(topic -> partitionsOf(topic).stream())
+                .toList();
+    }
+
     private List<TopicPartition> partitionsOf(String topic) {
         return IntStream.range(0, admin.partitionCountOf(topic))
                 .mapToObj(number -> new TopicPartition(topic, number))
@@ -186,6 +196,9 @@ public final class KafkaReader {
 
     private void poll() {
         ConsumerRecords<byte[], byte[]> records = fetch();
+        if (!gate.isClosed() && !records.isEmpty() && admin.hasTransactions(records.partitions())) {
+            gate.close();
+        }
         try {
             records.forEach(this::take);
             records.nextOffsets()
@@ -197,14 +210,17 @@ public final class KafkaReader {
             }
             throw halt;
         }
-        if (records.isEmpty() && sink.hasPending()) {
+        if (gate.tryOpen() && !replaying) {
+            sink.endTransaction();
+            commit();
+        } else if (records.isEmpty() && sink.hasPending()) {
             commit();
         }
     }
 
     private ConsumerRecords<byte[], byte[]> fetch() {
         try {
-            return consumer.poll(sink.hasPending() && !replaying ? Duration.ZERO : POLL);
+            return consumer.poll(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
         } catch (OffsetOutOfRangeException e) {
             requireSameTopics();
             commit();
@@ -216,7 +232,7 @@ public final class KafkaReader {
 
     private void take(ConsumerRecord<byte[], byte[]> record) {
         topics.get(record.topic()).take(record, sink);
-        if (!replaying) {
+        if (!isHolding()) {
             sink.endTransaction();
         }
         if (sink.isDue()) {
@@ -224,9 +240,14 @@ public final class KafkaReader {
         }
     }
 
+    /** Whether what has been taken must wait for more. */
+    private boolean isHolding() {
+        return replaying || gate.isClosed();
+    }
+
     private void commit() {
         Offsets offsets = offsets();
-        if (!replaying && (!offsets.equals(committed) || sink.isTimeDue())) {
+        if (!isHolding() && (!offsets.equals(committed) || sink.isTimeDue())) {
             // The consumer goes on into a new topic of the same name without a word.
             requireSameTopics();
             sink.commit(offsets);

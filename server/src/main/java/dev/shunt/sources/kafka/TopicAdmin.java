@@ -2,20 +2,29 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Halt;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Asks the brokers what a consumer does not tell: which topic has a name now, and what they remove from it. */
 final class TopicAdmin implements AutoCloseable {
@@ -65,6 +74,35 @@ final class TopicAdmin implements AutoCloseable {
         } catch (AuthorizationException _) {
             return new Cleanup(false, Optional.of(KAFKAS_TOMBSTONE_LIFE));
         }
+    }
+
+    /**
+     * Whether a producer that the brokers remember has used a transaction in one of these. False too if they will not say,
+     * as before Kafka 2.8.
+     */
+    boolean hasTransactions(Collection<TopicPartition> partitions) {
+        var options = new DescribeProducersOptions().timeoutMs(PATIENCE_MILLIS);
+        try {
+            return await(admin.describeProducers(partitions, options).all(), topicsOf(partitions)).values().stream()
+                    .flatMap(partition -> partition.activeProducers().stream())
+                    .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
+        } catch (UnsupportedVersionException _) {
+            return false;
+        }
+    }
+
+    /** Unlike the consumer's, these ends lie after the records of open transactions. */
+    Map<TopicPartition, Long> endsOf(Collection<TopicPartition> partitions) {
+        var options = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(PATIENCE_MILLIS);
+        Map<TopicPartition, OffsetSpec> wanted =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+        return await(admin.listOffsets(wanted, options).all(), topicsOf(partitions)).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
+    }
+
+    private static String topicsOf(Collection<TopicPartition> partitions) {
+        return partitions.stream().map(TopicPartition::topic).distinct().collect(Collectors.joining(" or "));
     }
 
     private static <T> T await(KafkaFuture<T> answer, String topic) {
