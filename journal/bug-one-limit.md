@@ -30,9 +30,9 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
 ## Tests
 `NodeLimitTest`, `SendWindowTest`, and `OverrunTest.aViewWhoseRebuildPassesTheLimitFailsAndSaysWhy`.
 
-## Still open
-K6 is only bounded. The limit is processor time on one shard, so with three cold nodes on four busy cores it was reached after 12 s, and other
-tables' writes were late for longer than that. A limit on the wall clock would let a pause set views aside.
+## Where it ends
+The limit is processor time on one shard. With three cold nodes on four busy cores it was reached after 12 s, which is too late for the other
+tables. A limit on the wall clock would let a pause set views aside. K6's own `COPY` no longer depends on it, now that a load's parts are sized by their cost.
 
 ## Cost
 A view that needs more than the limit is now set aside where it might just have passed. Each row pays for a call of the supervisor, which was not
