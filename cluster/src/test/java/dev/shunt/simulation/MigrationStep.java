@@ -26,7 +26,13 @@ enum MigrationStep {
     PUBLISH,
     ROLL_BACK,
     /** The workers go back to the live dataflow, or start on the way to it, and free the hidden state. */
-    FREE;
+    FREE,
+    /** An epoch that tells the scans to pause, so that a range can end. */
+    PAUSE,
+    /** An epoch that saves a range. */
+    SAVE_RANGE,
+    /** An epoch that attaches what a backfill has built. */
+    ATTACH;
 
     /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. A swap may end its migration at once, so the journal alone cannot show that one has just been seen. */
     boolean matches(Object action, Journal journal, boolean swapSeen) {
@@ -39,6 +45,15 @@ enum MigrationStep {
             case BEGIN -> action instanceof Step.BeginMigration || action instanceof Step.Enqueue;
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
+            case PAUSE ->
+                action instanceof ToWorker.RunEpoch order
+                        && order.builds().endsRanges().orElse(false);
+            case SAVE_RANGE ->
+                action instanceof ToWorker.RunEpoch order
+                        && !order.builds().agreed().endedRanges().isEmpty();
+            case ATTACH ->
+                action instanceof ToWorker.RunEpoch order
+                        && !order.builds().agreed().computed().isEmpty();
             case CUT ->
                 action instanceof ToWorker.CutCheckpoint && !journal.filling().isEmpty();
             case RECORD_PROGRESS -> records(action, false);

@@ -40,17 +40,22 @@ final class Backfills {
     BuildStep begin(long epoch, Program program, BuildOrder order) {
         var starting = new ArrayList<Backfill>();
         var attaching = new TreeSet<BackfillId>();
+        var resuming = new TreeSet<BackfillId>();
         if (order.advances() && !shards.isEmpty()) {
             Shard any = shards.iterator().next();
             for (Backfill backfill : program.backfills()) {
-                if (any.isWaiting(backfill) && order.agreed().done().containsAll(backfill.awaited())) {
+                if (any.isSuspended(backfill)) {
+                    starting.add(backfill);
+                    resuming.add(backfill.id());
+                } else if (any.isWaiting(backfill) && order.agreed().done().containsAll(backfill.awaited())) {
                     starting.add(backfill);
                 } else if (any.isRunning(backfill) && order.agreed().computed().contains(backfill.id())) {
                     attaching.add(backfill.id());
                 }
             }
         }
-        return new BuildStep(order, builder, starting, attaching, builder.begin(epoch, program, starting, order));
+        return new BuildStep(
+                order, builder, starting, attaching, builder.begin(epoch, program, starting, resuming, order));
     }
 
     EpochOutcome end(Program program, BuildStep step, List<ShardReport> reports) {

@@ -46,9 +46,10 @@ record Footprint(WorkCount count, int shards, int nodes) {
     double diskBytes(WorkCount.StoreWork work, double seconds) {
         double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
         double hot = (work.skew - 1) / shards;
-        // What is sorted may be spilled, on the one node that sorts it.
+        // What is sorted may be spilled, on the one node that sorts it. Until it is attached, each replica keeps it
+        // too.
         return work.bytesWrittenIn(seconds) * Math.min(1, even + hot)
-                + work.shuffledBytes * Math.min(1, 1.0 / nodes + hot) / COPIES;
+                + work.shuffledBytes * (Math.min(1, 1.0 / nodes + hot) + Math.min(1, even + hot)) / COPIES;
     }
 
     long diskBound(double seconds, double doubt) {

@@ -61,6 +61,10 @@ final class PlannerRig implements AutoCloseable {
         epoch(wholeTables(), 0);
     }
 
+    void failOverBetweenRanges() {
+        engine.failingOverBetweenRanges();
+    }
+
     GraphVersion live() {
         return live;
     }

@@ -78,6 +78,25 @@ class ScenarioTest {
         }
     }
 
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("dev.shunt.planner.Scenario#all")
+    void backfillsThatKeepResumingCountEachWriteOnce(Scenario scenario) throws SQLException, IOException {
+        createTables();
+        var writes = new RandomWrites(40);
+        try (var rig = new PlannerRig(postgres, scenario.live())) {
+            rig.epoch(writes.next(rig.live().catalog(), 60), 0);
+            rig.failOverBetweenRanges();
+            Plan plan = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.USUAL);
+            for (int epoch = 0; epoch < 12; epoch++) {
+                rig.epoch(writes.next(rig.live().catalog(), 2), epoch % 4);
+            }
+            rig.fill();
+            rig.swap(plan);
+            rig.epoch(writes.deletes(rig.live().catalog()), 0);
+            rig.verify("after the swap, and deletes");
+        }
+    }
+
     private static void createTables() throws SQLException, IOException {
         Postgres.execute(
                 postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + Files.readString(Scenario.TABLES));

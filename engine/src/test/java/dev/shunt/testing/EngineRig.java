@@ -54,6 +54,8 @@ public final class EngineRig implements AutoCloseable {
     private Dataflow dataflow = Dataflow.EMPTY;
     private List<RowFailure> failures = List.of();
     private long epoch;
+    private boolean failsOver;
+    private int rangesSaved;
     private NodeLimit limit = NodeLimit.NONE;
 
     private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
@@ -119,6 +121,16 @@ public final class EngineRig implements AutoCloseable {
         return this;
     }
 
+    /** From now on backfills save the shortest ranges that they can, and a new generation starts after most of those. */
+    public EngineRig failingOverBetweenRanges() {
+        failsOver = true;
+        return this;
+    }
+
+    public int rangesSaved() {
+        return rangesSaved;
+    }
+
     /** {@code slots} holds a value for each of the table's slots. */
     public static RowChange upsert(Store.Table table, Object... slots) {
         Object[] key = table.keyColumns().stream().map(slot -> slots[slot]).toArray();
@@ -143,7 +155,16 @@ public final class EngineRig implements AutoCloseable {
      * and apply as many.
      */
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
-        return epoch(next, changes, order(fillRowsPerShard));
+        BuildOrder order = order(fillRowsPerShard);
+        if (!failsOver) {
+            return epoch(next, changes, order);
+        }
+        // An epoch that finds a range ended lets the scans go on, whatever its order says.
+        EpochOutcome outcome = epoch(next, changes, order.inRanges(true));
+        if (order.advances() && !order.agreed().endedRanges().isEmpty() && ++rangesSaved % 3 != 0) {
+            restart(checkpoint());
+        }
+        return outcome;
     }
 
     private BuildOrder order(long fillRowsPerShard) {

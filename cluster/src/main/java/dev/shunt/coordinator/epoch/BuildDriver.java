@@ -7,6 +7,7 @@ import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.protocol.ToWorker;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,15 @@ import java.util.Set;
 final class BuildDriver {
     /** Each stage of a migration waits half of this for nothing. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(15);
+
+    private static final int LEVEL_WITH_RANGES = 2;
+
+    /** What a failover may cost a scan, besides the time in which a checkpoint is saved. */
+    private static final Duration SHORTEST_RANGE = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_RANGE = Duration.ofSeconds(15);
+    /** A pause may have to wait for a long epoch of writes, and must still take little of the scans' time. */
+    private static final int RANGE_FOR_A_PAUSE = 8;
 
     private final LeaderTerm term;
     private final GenerationWorkers workers;
@@ -31,6 +41,12 @@ final class BuildDriver {
     private long epochEvents;
 
     private boolean polling;
+    /** When scans last started, went on or were told to pause. Empty while none runs. */
+    private Optional<Duration> rangeFrom = Optional.empty();
+
+    private Optional<Duration> pausedAt = Optional.empty();
+    private Duration range = SHORTEST_RANGE;
+    private BuildOrder lastOrder = BuildOrder.NONE;
 
     BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace) {
         this.term = term;
@@ -38,7 +54,7 @@ final class BuildDriver {
         this.pace = pace;
     }
 
-    /** Whether a new generation would have to start some backfill anew. */
+    /** Whether a new generation would cost some backfill its last range, or its sort. */
     boolean isComputing() {
         return status.computing();
     }
@@ -48,11 +64,37 @@ final class BuildDriver {
         boolean needed = status.wantsEpoch()
                 || !status.computing()
                 || !status.computed().isEmpty()
+                || !status.endedRanges().isEmpty()
+                || isRangeOver()
                 || !orderedDone.containsAll(status.done());
         if (!needed) {
             poll();
         }
-        return needed ? pace.take(term.loop().now(), waiting, status) : Optional.empty();
+        return needed ? pace.take(term.loop().now(), waiting, status).map(this::inRanges) : Optional.empty();
+    }
+
+    private boolean isRangeOver() {
+        return isScanning()
+                && rangeFrom
+                        .filter(from -> term.loop().since(from).compareTo(range) >= 0)
+                        .isPresent();
+    }
+
+    private boolean isScanning() {
+        return status.ranges().filter(ranges -> !ranges.scanning().isEmpty()).isPresent();
+    }
+
+    private BuildOrder inRanges(BuildOrder order) {
+        return term.shape().featureLevel() >= LEVEL_WITH_RANGES ? order.inRanges(isRangeOver()) : order;
+    }
+
+    /** Whether the last epoch finished a range or a backfill, which only a checkpoint makes safe. */
+    boolean hasFinishedAStep() {
+        BuildStatus before = lastOrder.agreed();
+        return lastOrder.advances()
+                && !(before.endedRanges().isEmpty()
+                        && before.computed().isEmpty()
+                        && before.done().containsAll(status.done()));
     }
 
     /** Whether to wait for the next poll, and not start an epoch of writes. */
@@ -61,11 +103,20 @@ final class BuildDriver {
     }
 
     BuildOrder besideWrites() {
-        return pace.besideWrites(term.loop().now(), status);
+        return inRanges(pace.besideWrites(term.loop().now(), status));
     }
 
     void epochStarted(BuildOrder order) {
         epochEvents++;
+        lastOrder = order;
+        if (order.advances() && !order.agreed().endedRanges().isEmpty()) {
+            pausedAt.map(at -> term.loop().since(at).multipliedBy(RANGE_FOR_A_PAUSE))
+                    .ifPresent(wanted -> range =
+                            Collections.min(List.of(LONGEST_RANGE, Collections.max(List.of(SHORTEST_RANGE, wanted)))));
+            pausedAt = Optional.empty();
+        } else if (order.endsRanges().orElse(false)) {
+            pausedAt = Optional.of(term.loop().now());
+        }
         if (order.advances()) {
             orderedDone = order.agreed().done();
         }
@@ -74,6 +125,13 @@ final class BuildDriver {
     void epochEnded(Duration took, boolean hadWrites, List<ToWorker.EpochReport> reports) {
         epochEvents++;
         agree(reports.stream().map(ToWorker.EpochReport::builds).toList());
+        if (!isScanning()) {
+            rangeFrom = Optional.empty();
+        } else if (rangeFrom.isEmpty()
+                || lastOrder.endsRanges().orElse(false)
+                || !lastOrder.agreed().endedRanges().isEmpty()) {
+            rangeFrom = Optional.of(term.loop().now());
+        }
         if (hadWrites) {
             pace.wrote(took, term.loop().now());
         } else {

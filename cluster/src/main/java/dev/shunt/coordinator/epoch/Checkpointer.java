@@ -42,6 +42,7 @@ final class Checkpointer {
     private final GenerationWorkers workers;
     private boolean saving;
     private boolean onOneHost;
+    private boolean hasUnsavedStep;
     /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
     private double unsavedWork;
 
@@ -70,6 +71,11 @@ final class Checkpointer {
         unsavedWork += forFills ? seconds / 3 : Math.pow(seconds, CONSOLIDATION);
         unsavedEpochs++;
         pressureAfterEpoch = pressure;
+    }
+
+    /** A migration has finished something that it must not have to do again. */
+    void stepFinished() {
+        hasUnsavedStep = true;
     }
 
     void progressed(FillProgress more) {
@@ -106,7 +112,8 @@ final class Checkpointer {
         if (saving || unsavedEpochs == 0) {
             return false;
         }
-        boolean wanted = progress.stream().anyMatch(FillProgress::finished)
+        boolean wanted = hasUnsavedStep
+                || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
                 || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
@@ -123,6 +130,7 @@ final class Checkpointer {
         lastCut = Optional.of(new Cut(parent, filled));
         saving = true;
         cutAt = term.loop().now();
+        hasUnsavedStep = false;
         unsavedWork = 0;
         unsavedEpochs = 0;
         progress = List.of();

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ final class EpochDriver {
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
     private final LargeLoadFeed loadFeed;
+    private final Map<Integer, Long> reachedByFill;
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
@@ -89,7 +91,9 @@ final class EpochDriver {
             GenerationWorkers workers,
             Pace pace,
             EpochFailureHandler failures,
-            Checkpoint from) {
+            Checkpoint from,
+            Map<Integer, Long> reachedByFill) {
+        this.reachedByFill = reachedByFill;
         this.failures = failures;
         this.term = term;
         this.roster = roster;
@@ -279,7 +283,7 @@ final class EpochDriver {
         return builds.stream()
                 .filter(build -> build.isOf(running))
                 .findFirst()
-                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed()));
+                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), reachedByFill));
     }
 
     private void finish(Ledger.Work work, List<EpochReport> reports) {
@@ -344,6 +348,9 @@ final class EpochDriver {
                 forFills,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
         fills.ifPresent(driver -> driver.epochEnded(took, !forFills, reports));
+        if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
+            checkpoints.stepFinished();
+        }
         if (!forFills) {
             pace.observe(took, writes);
         }

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.estimate.Pacing;
@@ -26,12 +27,18 @@ final class MigrationBuild {
     private final CommitPoint judgedFrom;
 
     private final Map<Integer, Long> scannedInGeneration = new TreeMap<>();
+    /** The rows of the ranges that earlier generations saved. */
+    private final Map<Integer, Long> keptByFill = new TreeMap<>();
+    /** As in {@link Generations}, which it is shared with. */
+    private final Map<Integer, Long> reachedByFill;
+
     private boolean backfillsDone;
 
     /** The backfills are done, and what they found has been judged. */
     private boolean filled;
 
-    MigrationBuild(RunningMigration running, CommitPoint committed) {
+    MigrationBuild(RunningMigration running, CommitPoint committed, Map<Integer, Long> reachedByFill) {
+        this.reachedByFill = reachedByFill;
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
         fills = running.plan().transition().fills();
@@ -99,6 +106,11 @@ final class MigrationBuild {
                 ? atStart.migration().obstacle(failures)
                 : Optional.empty();
         obstacle.ifPresent(rollBack);
+        reports.stream()
+                .map(EpochReport::builds)
+                .reduce(BuildStatus::and)
+                .flatMap(BuildStatus::ranges)
+                .ifPresent(ranges -> keptByFill.putAll(ranges.rowsKeptByFill()));
         FillProgress progress = progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of());
         for (EpochReport report : reports) {
             var scanned = new TreeMap<>(report.outcome().rowsScannedByFill());
@@ -114,8 +126,9 @@ final class MigrationBuild {
     private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {
         var rescanned = new TreeMap<Integer, Long>();
         scanned.forEach((fill, rows) -> {
-            long before = scannedInGeneration.merge(fill, rows, Long::sum) - rows;
-            long lost = atStart.progress().rowsScannedOnce(fill);
+            long before = keptByFill.getOrDefault(fill, 0L) + scannedInGeneration.merge(fill, rows, Long::sum) - rows;
+            long lost = Math.max(atStart.progress().rowsScannedOnce(fill), reachedByFill.getOrDefault(fill, 0L));
+            reachedByFill.merge(fill, before + rows, Math::max);
             if (before < lost) {
                 rescanned.put(fill, Math.min(rows, lost - before));
             }

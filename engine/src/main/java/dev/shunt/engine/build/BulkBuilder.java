@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -42,6 +43,8 @@ public final class BulkBuilder {
     private final List<Runnable> early = new ArrayList<>();
 
     private long epoch = Long.MIN_VALUE;
+    /** What the shards are to save in that epoch. */
+    private final Map<BackfillId, Map<ShardId, ShuffledRows>> toSave = new TreeMap<>();
 
     private record Scanner(int migration, ShardId shard) {}
 
@@ -61,13 +64,22 @@ public final class BulkBuilder {
     /**
      * Begins an epoch. It ends the backfills that the program no longer has, and
      * starts more. The result must then be given each led shard's snapshot, unless there was none to start.
+     *
+     * @param resuming those of {@code starting} that have ranges saved
      */
-    public Consumer<ShardSnapshot> begin(long next, Program program, List<Backfill> starting, BuildOrder order) {
+    public Consumer<ShardSnapshot> begin(
+            long next, Program program, List<Backfill> starting, Set<BackfillId> resuming, BuildOrder order) {
         retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
         List<RunningBackfill> started = starting.stream()
                 .map(backfill -> new RunningBackfill(
-                        this, backfill, order.scans().migrationOf(backfill.id().fill()), next))
+                        this,
+                        backfill,
+                        order.scans().migrationOf(backfill.id().fill()),
+                        next,
+                        order.endsRanges().isPresent(),
+                        resuming.contains(backfill.id())))
                 .toList();
+        advanceRanges(next, order);
         List<Runnable> waiting;
         synchronized (this) {
             // What an earlier stage or migration left unused is not the next one's.
@@ -88,15 +100,57 @@ public final class BulkBuilder {
         }
         // Migrations share no scan, as each has its own pace and may be cancelled alone.
         List<ScanPlan> plans = started.stream()
+                .filter(backfill -> !resuming.contains(backfill.backfill.id()))
                 .collect(Collectors.groupingBy(backfill -> backfill.migration, TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
                 .flatMap(own -> ScanPlan.of(own, stores::get).stream())
                 .toList();
+        // Nor do resumed backfills, as each has its own snapshot and its own points.
+        List<ScanPlan> resumed = started.stream()
+                .filter(backfill -> resuming.contains(backfill.backfill.id()))
+                .flatMap(backfill -> ScanPlan.of(List.of(backfill), stores::get).stream())
+                .toList();
         return snapshot -> {
-            plans.forEach(plan -> scheduler.add(new ScanTask(this, plan, snapshot.retain())));
+            plans.forEach(plan ->
+                    scheduler.add(new ScanTask(this, plan, snapshot.retain(), snapshot.state(), ScanPoint.START)));
+            resumed.forEach(plan -> resume(plan, snapshot));
             snapshot.release();
         };
+    }
+
+    private void resume(ScanPlan plan, ShardSnapshot snapshot) {
+        RunningBackfill owner = plan.backfills.getFirst();
+        SavedRanges saved = snapshot.resumed().get(owner.backfill.id());
+        int source = owner.backfill.sources().indexOf(plan.source);
+        ScanPoint point = saved.points().get(source);
+        owner.kept(plan.fills, point.rowsRead());
+        scheduler.add(new ScanTask(this, plan, snapshot.retain(), saved.sourcesIn(snapshot.state()), point));
+        if (source == 0) {
+            scheduler.add(new ReloadTask(owner, snapshot.retain(), saved));
+        }
+    }
+
+    /** This comes before the epoch counts as begun, as only then do the peers' rows of the next range come in. */
+    private void advanceRanges(long next, BuildOrder order) {
+        List<RunningBackfill> all;
+        synchronized (this) {
+            toSave.clear();
+            all = order.advances() ? List.copyOf(running.values()) : List.of();
+        }
+        for (RunningBackfill backfill : all) {
+            Map<ShardId, ShuffledRows> rows = backfill.advanceRange(next, order, bytesForEachShard());
+            synchronized (this) {
+                toSave.put(backfill.backfill.id(), new TreeMap<>(rows));
+            }
+        }
+        scheduler.wake();
+    }
+
+    /** What a shard is to save of a running backfill in this epoch. */
+    public synchronized ShuffledRows takeShuffled(BackfillId id, ShardId shard) {
+        ShuffledRows rows = toSave.containsKey(id) ? toSave.get(id).remove(shard) : null;
+        return rows == null ? ShuffledRows.NONE : rows;
     }
 
     private void retain(Set<BackfillId> wanted) {
@@ -132,6 +186,10 @@ public final class BulkBuilder {
 
     private AtomicLong allowance(int migration, ShardId shard) {
         return allowances.computeIfAbsent(new Scanner(migration, shard), _ -> new AtomicLong());
+    }
+
+    long rowsAllowed(int migration, ShardId shard) {
+        return allowance(migration, shard).get();
     }
 
     boolean mayScan(int migration, ShardId shard) {
@@ -196,13 +254,18 @@ public final class BulkBuilder {
         boolean wantsEpoch = applying;
         for (RunningBackfill backfill : running.values()) {
             boolean sorted = backfill.isSorted();
-            if (backfill.failure().isPresent() || backfill.mostWaitingBytes() > bytesForEachShard()) {
+            if (backfill.failure().isPresent()
+                    || Math.max(backfill.mostWaitingBytes(), backfill.bytesToSave()) > bytesForEachShard()) {
                 wantsEpoch = true;
             } else if (sorted) {
                 computed.add(backfill.backfill.id());
             }
         }
-        return new BuildStatus(computed, done, !running.isEmpty(), wantsEpoch);
+        Optional<RangeStatus> ranges = running.values().stream()
+                .filter(RunningBackfill::savesRanges)
+                .map(backfill -> backfill.rangeStatus(bytesForEachShard()))
+                .reduce(RangeStatus::plus);
+        return new BuildStatus(computed, done, !running.isEmpty(), wantsEpoch, ranges);
     }
 
     /** Completes once no snapshot is held any more. */

@@ -43,13 +43,20 @@ final class Chunks implements AutoCloseable {
     }
 
     byte[] take(Chunk chunk) {
-        byte[] bytes = chunk.bytes;
-        if (bytes != null) {
+        byte[] bytes = read(chunk);
+        if (chunk.bytes != null) {
             chunk.bytes = null;
             charge(-bytes.length);
-            return bytes;
         }
-        bytes = file().read(chunk.start, chunk.length);
+        return bytes;
+    }
+
+    /** Leaves it to be taken later. */
+    byte[] read(Chunk chunk) {
+        if (chunk.bytes != null) {
+            return chunk.bytes;
+        }
+        byte[] bytes = file().read(chunk.start, chunk.length);
         if (checksumOf(bytes) != chunk.checksum) {
             throw new StorageException("A backfill's rows were damaged on the disk to which they were spilled");
         }

@@ -1,11 +1,13 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.dataflow.Source;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.segment.SegmentIndex;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.LongValues;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
@@ -39,12 +43,21 @@ final class RunningBackfill {
     private final Map<NodeId, Link> links = new TreeMap<>();
     private final Map<ShardId, List<SegmentSort>> sorts = new TreeMap<>();
     private final AtomicLong longFenceBytes = new AtomicLong();
+    /** Null if no range of it is to be saved. */
+    private final OpenRange range;
+
+    /** What is sent after a range has ended must wait, on each peer, for the epoch that saves that range. */
+    private volatile long rangeEpoch;
+
+    private final Map<Integer, Long> rowsKeptByFill = new TreeMap<>();
+    private int reloadsLeft;
     private int scansLeft;
     private boolean sorting;
     private volatile boolean ended;
     private volatile RuntimeException failure;
 
-    RunningBackfill(BulkBuilder builder, Backfill backfill, int migration, long epoch) {
+    RunningBackfill(
+            BulkBuilder builder, Backfill backfill, int migration, long epoch, boolean savesRanges, boolean resumes) {
         this.migration = migration;
         this.builder = builder;
         this.backfill = backfill;
@@ -56,11 +69,11 @@ final class RunningBackfill {
                 backfill.shapes().stream()
                         .map(shape -> new SegmentSort(builder, this, shape, chunks))
                         .toList()));
-        long sources = backfill.inputs().stream()
-                .map(input -> input.input().flow().source())
-                .distinct()
-                .count();
-        scansLeft = (int) sources * builder.led.size();
+        int sources = backfill.sources().size();
+        scansLeft = sources * builder.led.size();
+        reloadsLeft = resumes ? builder.led.size() : 0;
+        range = savesRanges ? new OpenRange(chunks, builder.led, sources) : null;
+        rangeEpoch = epoch;
     }
 
     /** {@code byShard} has null for a shard that gets nothing. */
@@ -94,7 +107,7 @@ final class RunningBackfill {
                 return;
             }
             Link link = links.get(peer);
-            message = new ShuffleMessage(ShuffleMessage.Kind.ROWS, epoch, backfill.id(), link.sent++, parts);
+            message = new ShuffleMessage(ShuffleMessage.Kind.ROWS, rangeEpoch, backfill.id(), link.sent++, parts);
             link.unacknowledgedBytes.put(message.number(), message.chunkBytes());
             builder.unacknowledgedBytes.addAndGet(message.chunkBytes());
         }
@@ -104,11 +117,87 @@ final class RunningBackfill {
     private void tell(NodeId peer, ShuffleMessage.Kind kind, int number) {
         builder.resources
                 .outbox()
-                .accept(peer, new ShuffleMessage(kind, epoch, backfill.id(), number, List.of()).encode());
+                .accept(peer, new ShuffleMessage(kind, rangeEpoch, backfill.id(), number, List.of()).encode());
     }
 
     private void store(ShuffleMessage.Part part) {
-        sorts.get(new ShardId(part.shard())).get(part.segment()).add(part.chunk());
+        var shard = new ShardId(part.shard());
+        Chunks.Chunk chunk = sorts.get(shard).get(part.segment()).add(part.chunk());
+        if (range != null) {
+            synchronized (this) {
+                range.received(shard, part.segment(), chunk);
+            }
+        }
+    }
+
+    /** Takes one of the {@link ShuffledRows#chunks} of an earlier generation. */
+    void reload(ShardId shard, byte[] saved) {
+        sorts.get(shard)
+                .get(ByteBuffer.wrap(saved).getInt())
+                .add(Arrays.copyOfRange(saved, Integer.BYTES, saved.length));
+    }
+
+    void reloadEnded() {
+        synchronized (this) {
+            reloadsLeft--;
+        }
+        sortIfComplete();
+    }
+
+    synchronized void kept(Set<Integer> fills, long rows) {
+        fills.forEach(fill -> rowsKeptByFill.merge(fill, rows, Long::sum));
+    }
+
+    boolean savesRanges() {
+        return range != null;
+    }
+
+    synchronized boolean isPausing() {
+        return range != null && !ended && range.isPausing();
+    }
+
+    synchronized boolean awaits(ScanTask scan) {
+        return isPausing() && range.awaits(scan);
+    }
+
+    /** The scan has sent all that the rows before the point give, and nothing else. */
+    synchronized void reached(ScanTask scan, ShardId shard, Source source, ScanPoint point) {
+        if (range != null) {
+            range.reached(scan, shard, backfill.sources().indexOf(source), point);
+        }
+    }
+
+    synchronized long bytesToSave() {
+        return range == null || sorting ? 0 : range.bytesToSave();
+    }
+
+    synchronized RangeStatus rangeStatus(long mostBytes) {
+        boolean paused = isPausing()
+                && range.hasPaused(scansLeft)
+                && bytesToSave() <= mostBytes
+                && links.values().stream().allMatch(link -> link.unacknowledgedBytes.isEmpty());
+        return new RangeStatus(
+                new TreeSet<>(paused ? Set.of(backfill.id()) : Set.of()),
+                new TreeSet<>(scansLeft > 0 ? Set.of(backfill.id()) : Set.of()),
+                new TreeMap<>(rowsKeptByFill));
+    }
+
+    /** What each shard is to save in an epoch that advances the backfills. */
+    synchronized Map<ShardId, ShuffledRows> advanceRange(long next, BuildOrder order, long mostBytes) {
+        if (range == null || ended) {
+            return Map.of();
+        }
+        if (order.agreed().endedRanges().contains(backfill.id())) {
+            if (sorting || !range.hasPaused(scansLeft)) {
+                throw new IllegalStateException("A range of " + backfill.id() + " was to be saved before its end");
+            }
+            rangeEpoch = next;
+            return range.takeRest();
+        }
+        if (order.endsRanges().orElse(false)) {
+            range.pause();
+        }
+        return sorting ? Map.of() : range.takePart(mostBytes);
     }
 
     void scanEnded() {
@@ -124,7 +213,7 @@ final class RunningBackfill {
 
     void receive(NodeId from, ShuffleMessage message) {
         Link link = links.get(from);
-        if (message.epoch() != epoch || link == null) {
+        if (message.epoch() < epoch || link == null) {
             return;
         }
         switch (message.kind()) {
@@ -160,7 +249,10 @@ final class RunningBackfill {
 
     private void sortIfComplete() {
         synchronized (this) {
-            if (sorting || scansLeft > 0 || links.values().stream().anyMatch(link -> link.stored != link.expected)) {
+            if (sorting
+                    || scansLeft > 0
+                    || reloadsLeft > 0
+                    || links.values().stream().anyMatch(link -> link.stored != link.expected)) {
                 return;
             }
             sorting = true;

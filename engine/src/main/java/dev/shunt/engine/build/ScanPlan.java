@@ -46,6 +46,7 @@ final class ScanPlan {
         }
     }
 
+    final Source source;
     final SourceReader reader;
     final List<RunningBackfill> backfills;
     final List<Target> targets;
@@ -59,8 +60,7 @@ final class ScanPlan {
     /** One for each source that the backfills read. */
     static List<ScanPlan> of(List<RunningBackfill> backfills, Function<StoreId, Store> stores) {
         return backfills.stream()
-                .flatMap(running -> running.backfill.inputs().stream())
-                .map(input -> input.input().flow().source())
+                .flatMap(running -> running.backfill.sources().stream())
                 .distinct()
                 .map(source -> new ScanPlan(source, backfills, stores))
                 .toList();
@@ -79,6 +79,7 @@ final class ScanPlan {
                 }
             }
         }
+        this.source = source;
         price = flows.size();
         reader = SourceReader.of(source, needed, stores);
         targets = flows.stream()

@@ -4,6 +4,7 @@ import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.scan.SourceScan;
 import dev.shunt.engine.segment.WeightedRows;
+import dev.shunt.storage.StateReader;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
@@ -24,7 +25,12 @@ final class ScanTask implements BuildTask {
     private final ShardSnapshot snapshot;
     private final Map<ScanPlan.Target, ShuffleWriter> writers = new LinkedHashMap<>();
     private final BackgroundGuard guard;
+    private final StateReader state;
+    private final ScanPoint start;
     private SourceScan scan;
+    /** Where it could pause. Null between such places. */
+    private volatile ScanPoint point;
+
     private int rowsAtOnce = Vector.MOST_ROWS;
 
     /** The backfill whose expressions are running, unless they are those of the source. */
@@ -34,7 +40,10 @@ final class ScanTask implements BuildTask {
     private long rowsCharged;
     private long rowsReported;
 
-    ScanTask(BulkBuilder builder, ScanPlan plan, ShardSnapshot snapshot) {
+    ScanTask(BulkBuilder builder, ScanPlan plan, ShardSnapshot snapshot, StateReader state, ScanPoint start) {
+        this.state = state;
+        this.start = start;
+        point = start;
         this.builder = builder;
         this.plan = plan;
         this.snapshot = snapshot;
@@ -52,7 +61,14 @@ final class ScanTask implements BuildTask {
 
     @Override
     public boolean isReady() {
-        return builder.mayScan(migration(), snapshot.shard());
+        return start.position() == null
+                || (isPaused()
+                        ? plan.backfills.stream().anyMatch(backfill -> backfill.awaits(this))
+                        : builder.mayScan(migration(), snapshot.shard()));
+    }
+
+    private boolean isPaused() {
+        return point != null && plan.backfills.stream().anyMatch(RunningBackfill::isPausing);
     }
 
     @Override
@@ -70,20 +86,43 @@ final class ScanTask implements BuildTask {
     }
 
     private boolean advance() {
-        if (scan == null) {
-            scan = plan.reader.open(snapshot.state(), snapshot.shard(), snapshot.overflowSpaces());
+        if (start.position() == null) {
+            return end(start.rowsRead());
         }
-        for (int piece = 0; piece < PIECES_IN_A_STEP && isReady(); piece++) {
+        if (scan == null) {
+            scan = plan.reader.open(state, snapshot.shard(), snapshot.overflowSpaces(), start.position());
+        }
+        for (int piece = 0; piece < PIECES_IN_A_STEP; piece++) {
+            if (isPaused()) {
+                report(point);
+                return true;
+            }
+            if (!builder.mayScan(migration(), snapshot.shard())) {
+                return true;
+            }
+            scan.limit(builder.rowsAllowed(migration(), snapshot.shard()) / plan.price);
             guard.releaseResults();
             boolean more = scan.advance(this::take);
             charge();
+            long rowsRead = start.rowsRead() + scan.rowsRead();
             if (!more) {
-                writers.values().forEach(ShuffleWriter::flush);
-                plan.backfills.forEach(RunningBackfill::scanEnded);
-                return false;
+                return end(rowsRead);
             }
+            byte[] position = scan.resumesAt();
+            point = position == null ? null : new ScanPoint(position, rowsRead);
         }
         return true;
+    }
+
+    private void report(ScanPoint reached) {
+        writers.values().forEach(ShuffleWriter::flush);
+        plan.backfills.forEach(backfill -> backfill.reached(this, snapshot.shard(), plan.source, reached));
+    }
+
+    private boolean end(long rowsRead) {
+        report(new ScanPoint(null, rowsRead));
+        plan.backfills.forEach(RunningBackfill::scanEnded);
+        return false;
     }
 
     private void take(Batch rows) {

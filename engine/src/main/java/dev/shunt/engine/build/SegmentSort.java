@@ -42,11 +42,12 @@ final class SegmentSort {
         return result;
     }
 
-    void add(byte[] chunk) {
+    Chunks.Chunk add(byte[] chunk) {
         var entry = new Received(chunks.put(chunk), unpackedBytes(new PackedColumns(chunk).rows(), chunk.length));
         synchronized (this) {
             received.add(entry);
         }
+        return entry.chunk;
     }
 
     /** A long for each value, a few for sorting, and the dictionaries' objects. */

@@ -8,6 +8,7 @@
  * </pre>
  *
  * <p>Work comes in short steps that never block, and chunks go to disk once their share of the heap is full. A new generation
- * starts with none of this, and so does again each backfill that no checkpoint holds attached.
+ * starts with none of this. So epochs also save the chunks in the shards' states, a {@linkplain
+ * dev.shunt.engine.build.OpenRange range} at a time, and a backfill goes on after the last range that a checkpoint holds.
  */
 package dev.shunt.engine.build;

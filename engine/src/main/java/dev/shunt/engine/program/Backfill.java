@@ -1,5 +1,6 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.dataflow.Source;
 import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.BatchInput;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * All that one store is still owed: the rows that the sources of some of its inputs already have. It is one stage of a
- * migration, and is done as a whole or not at all.
+ * migration, and its store gets it as a whole or not at all.
  *
  * @param inlet names, in an epoch's messages, the way by which these inputs' changes enter the store. It lies beyond the
  *     {@link StoreNode#index indexes} of all stores
@@ -25,6 +26,14 @@ public record Backfill(
         List<SegmentShape> shapes,
         boolean asChanges,
         Set<BackfillId> awaited) {
+    /** Each is scanned once on each shard. */
+    public List<Source> sources() {
+        return inputs.stream()
+                .map(input -> input.input().flow().source())
+                .distinct()
+                .toList();
+    }
+
     public IntStream fills() {
         return inputs.stream()
                 .mapToInt(input -> input.input().fill().getAsInt())

@@ -8,6 +8,7 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Each block of an index's segment, and after it the changes that fall within the block. */
@@ -46,6 +47,16 @@ final class IndexBatches extends StoreScan {
         fence = segment.fence();
         segment.nextBlock();
         return give(batch, floor);
+    }
+
+    @Override
+    public byte[] resumesAt() {
+        byte[] change = changes.position();
+        if (change != null && Arrays.compareUnsigned(change, fence) <= 0) {
+            return null;
+        }
+        boolean blockIsNext = segment != null && segment.hasRow() && (change == null || segment.compareTo(change) <= 0);
+        return blockIsNext ? segment.position() : change;
     }
 
     @Override

@@ -5,8 +5,8 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,8 +18,12 @@ import java.util.function.Consumer;
  * if the weights of its matches add up to more than zero, and not if it merely has a match.
  */
 final class MergeJoin implements SourceScan {
-    private final Iterator<JoinPass> passes;
+    private final List<JoinPass> passes;
     private final StateReader state;
+    private int nextPass;
+    /** Where the next pass starts in its outer side. */
+    private byte[] from = Keys.EMPTY;
+
     private JoinPass pass;
     private StoreScan outerScan;
     private InnerWindow window;
@@ -34,9 +38,25 @@ final class MergeJoin implements SourceScan {
     private final int[] innerRows = new int[Vector.MOST_ROWS];
     private int pairs;
 
-    MergeJoin(List<JoinPass> passes, StateReader state) {
-        this.passes = passes.iterator();
+    MergeJoin(List<JoinPass> passes, StateReader state, byte[] resumesAt) {
+        this.passes = passes;
         this.state = state;
+        if (resumesAt.length > 0) {
+            nextPass = resumesAt[0];
+            from = Arrays.copyOfRange(resumesAt, 1, resumesAt.length);
+        }
+    }
+
+    /** The pass, and a position in its outer side. What an outer row gives depends on no other outer row. */
+    @Override
+    public byte[] resumesAt() {
+        byte[] position = outerScan == null || outer != null ? null : outerScan.resumesAt();
+        return position == null
+                ? null
+                : ByteBuffer.allocate(1 + position.length)
+                        .put((byte) (nextPass - 1))
+                        .put(position)
+                        .array();
     }
 
     @Override
@@ -59,12 +79,13 @@ final class MergeJoin implements SourceScan {
     }
 
     private boolean nextPass() {
-        if (!passes.hasNext()) {
+        if (nextPass == passes.size()) {
             return false;
         }
-        pass = passes.next();
+        pass = passes.get(nextPass++);
         window = new InnerWindow(pass.inner(), state);
-        outerScan = StoreScan.open(pass.outer().reader(), state, Keys.EMPTY);
+        outerScan = StoreScan.open(pass.outer().reader(), state, from);
+        from = Keys.EMPTY;
         return true;
     }
 

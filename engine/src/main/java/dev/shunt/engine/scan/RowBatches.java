@@ -15,6 +15,7 @@ final class RowBatches extends StoreScan {
 
     private final RowScan rows;
     private boolean hasRow;
+    private byte[] lastGiven;
 
     RowBatches(RowScan rows) {
         this.rows = rows;
@@ -38,7 +39,7 @@ final class RowBatches extends StoreScan {
         var weights = new LongArrayList();
         long bytes = 0;
         while (hasRow
-                && gathered.size() < Vector.MOST_ROWS
+                && gathered.size() < Math.min(mostRows, Vector.MOST_ROWS)
                 && bytes < MOST_LONG_BYTES
                 && (last == null || Arrays.compareUnsigned(rows.position(), last) <= 0)) {
             Object[] row = rows.row();
@@ -50,11 +51,18 @@ final class RowBatches extends StoreScan {
             }
             gathered.add(row);
             weights.add(rows.count());
+            lastGiven = rows.position();
             hasRow = rows.next();
         }
         return gathered.isEmpty()
                 ? null
                 : give(batchOf(gathered, new Vector.Longs(LongForm.INTEGER, weights.elements(), null)), first);
+    }
+
+    /** The rows of one partition of a ranking share a position, and can only be read together. */
+    @Override
+    public byte[] resumesAt() {
+        return Arrays.equals(position(), lastGiven) || (hasRow && position().length == 0) ? null : position();
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.shunt.engine.scan;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.StoreReader;
 import dev.shunt.storage.StateReader;
@@ -15,25 +14,28 @@ import java.util.function.ToIntBiFunction;
 
 /** A source, compiled for scanning. Threads may share it. */
 public interface SourceReader {
-    /** {@code overflowSpaces} takes a store and the id of one of its extremes. */
-    SourceScan open(StateReader state, ShardId shard, ToIntBiFunction<StoreId, Integer> overflowSpaces);
+    /**
+     * @param overflowSpaces takes a store and the id of one of its extremes
+     * @param from empty for the start, or what {@link SourceScan#resumesAt} gave
+     */
+    SourceScan open(StateReader state, ShardId shard, ToIntBiFunction<StoreId, Integer> overflowSpaces, byte[] from);
 
     /** {@code needed} holds the source's columns that will be read. */
     static SourceReader of(Source source, BitSet needed, Function<StoreId, Store> stores) {
         return switch (source) {
-            case Source.Unit _ -> (_, shard, _) -> StoreScan.ofUnit(shard.number() == 0);
+            case Source.Unit _ -> (_, shard, _, _) -> StoreScan.ofUnit(shard.number() == 0);
             case Source.Stored(StoreId id) -> {
                 StoreReader reader = StoreReader.of(stores.apply(id), needed);
-                yield (state, _, _) -> StoreScan.open(reader, state, Keys.EMPTY);
+                yield (state, _, _, from) -> StoreScan.open(reader, state, from);
             }
             case Source.FedValues(StoreId id, int accumulator) -> {
                 var values = new FedValues((Store.Groups) stores.apply(id), accumulator);
-                yield (state, _, spaces) ->
+                yield (state, _, spaces, _) ->
                         new RowBatches(values.scan(state, extreme -> spaces.applyAsInt(id, extreme)));
             }
             case Source.Joined joined -> {
                 List<JoinPass> passes = JoinPass.of(joined, stores);
-                yield (state, _, _) -> new MergeJoin(passes, state);
+                yield (state, _, _, from) -> new MergeJoin(passes, state, from);
             }
         };
     }

@@ -17,10 +17,12 @@ import java.util.function.Consumer;
 abstract class StoreScan implements SourceScan {
     static final Vector ONES = Vector.repeating(1L);
 
+    long mostRows = Long.MAX_VALUE;
+
     private long rowsRead;
     private byte[] floor;
 
-    /** The rows from a key on, and perhaps some before it. */
+    /** The rows from a position on. */
     static StoreScan open(StoreReader reader, StateReader state, byte[] from) {
         return switch (reader) {
             case TableLayout table -> new TableBatches(table, state, from);
@@ -38,6 +40,11 @@ abstract class StoreScan implements SourceScan {
                 Batch row = given ? null : give(Batch.of(1, _ -> ONES), Keys.EMPTY);
                 given = true;
                 return row;
+            }
+
+            @Override
+            public byte[] resumesAt() {
+                return null;
             }
 
             @Override
@@ -77,6 +84,11 @@ abstract class StoreScan implements SourceScan {
             output.accept(batch);
         }
         return batch != null;
+    }
+
+    @Override
+    public final void limit(long rows) {
+        mostRows = Math.max(1, rows);
     }
 
     @Override

@@ -13,6 +13,9 @@ final class TableBatches extends StoreScan {
     private final TableLayout table;
     private final MergedBlocks blocks;
     private List<RowChange> loose = List.of();
+    private MergedBlock block;
+    /** That of the first row in the block that no batch has reached. */
+    private int place;
 
     TableBatches(TableLayout table, StateReader state, byte[] from) {
         this.table = table;
@@ -28,15 +31,29 @@ final class TableBatches extends StoreScan {
             loose = List.of();
             return give(batchOf(rows, ONES), first);
         }
-        MergedBlock block = blocks.next();
-        if (block == null) {
+        if (!hasRow()) {
             return null;
         }
-        loose = block.looseRows();
+        int from = place;
+        place += (int) Math.min(mostRows, block.size() - from);
+        loose = block.looseRows(from, place);
         Batch.Source slots = table.packedColumns(block);
-        int[] packed = block.packedRows();
+        int[] packed = block.packedRows(from, place);
         Batch.Source columns = (column, rows, count) -> column == WEIGHT ? ONES : slots.read(column, rows, count);
-        return give(new Batch(columns, packed, packed.length), block.key(0));
+        return give(new Batch(columns, packed, packed.length), block.key(from));
+    }
+
+    private boolean hasRow() {
+        if (block == null || place == block.size()) {
+            block = blocks.next();
+            place = 0;
+        }
+        return block != null;
+    }
+
+    @Override
+    public byte[] resumesAt() {
+        return loose.isEmpty() && hasRow() ? block.key(place) : null;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.shunt.engine.shard;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuiltSegment;
+import dev.shunt.engine.build.SavedRanges;
 import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.ShardGuard;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -87,8 +89,9 @@ public final class Shard {
         backfills.clear();
         for (Backfill backfill : wanted) {
             byte[] record = recorded.remove(backfill.id().number());
-            ShardBackfill own =
-                    known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, spaces, record));
+            byte[] saved = recorded.remove(ShardBackfill.rangesNumber(backfill.id()));
+            ShardBackfill own = known.computeIfAbsent(
+                    backfill.id(), _ -> new ShardBackfill(backfill, state, spaces, record, saved));
             own.recompiled(backfill);
             backfills.put(backfill.target().index(), own);
         }
@@ -104,16 +107,57 @@ public final class Shard {
 
     public ShardEpoch begin(BuildStep step, EpochGuard guard) {
         Map<Integer, Long> writtenBefore = migrationWrites();
+        Set<Integer> freed = step.attaching().isEmpty() ? new TreeSet<>() : rangeSpaces();
         for (ShardBackfill own : backfills.values()) {
             ShardGuard.runUntimed(List.of(own.backfill().target().store().id()), () -> takeBuilt(own, step));
         }
+        if (!freed.isEmpty()) {
+            freed.removeAll(rangeSpaces());
+            freed.forEach(state::drop);
+        }
         if (!step.starting().isEmpty()) {
-            step.starting()
-                    .forEach(
-                            backfill -> backfills.get(backfill.target().index()).start());
-            step.scans().accept(new ShardSnapshot(id, state.seal(), spaces.overflowsNow()));
+            start(step);
         }
         return new ShardEpoch(this, program, step.order(), guard.forShard(id), writtenBefore);
+    }
+
+    private Set<Integer> rangeSpaces() {
+        return backfills.values().stream()
+                .flatMapToInt(ShardBackfill::rangeSpaces)
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Backfills that start together share their forks, as a write is copied to each fork of its space. */
+    private void start(BuildStep step) {
+        var forks = new HashMap<Integer, Integer>();
+        var resumed = new TreeMap<BackfillId, SavedRanges>();
+        for (Backfill backfill : step.starting()) {
+            ShardBackfill own = backfills.get(backfill.target().index());
+            if (isSuspended(backfill)) {
+                resumed.put(backfill.id(), own.resume());
+            } else if (step.order().endsRanges().isEmpty()) {
+                own.start(null);
+            } else {
+                var its = new TreeMap<Integer, Integer>();
+                sourceSpaces(backfill).forEach(space -> its.put(space, forks.computeIfAbsent(space, spaces::fork)));
+                own.start(its);
+            }
+        }
+        step.scans().accept(new ShardSnapshot(id, state.seal(), spaces.overflowsNow(), resumed));
+    }
+
+    private Set<Integer> sourceSpaces(Backfill backfill) {
+        var read = new HashSet<StoreId>();
+        backfill.sources().forEach(source -> source.stores().forEach(read::add));
+        var all = new TreeSet<>(Set.of(SegmentCatalog.SPACE));
+        for (StoreNode node : program.stores()) {
+            if (read.contains(node.store().id())) {
+                all.addAll(spaces.of(node.store()));
+                SegmentCatalog.read(state, node.store().id()).forEach(segment -> all.add(segment.space()));
+            }
+        }
+        return all;
     }
 
     private void takeBuilt(ShardBackfill own, BuildStep step) {
@@ -122,6 +166,7 @@ public final class Shard {
             rowsBeyondEntries.addTo(backfill.store(), own.attach(step.builder().segments(backfill, id)));
         } else if (own.phase() == ShardBackfill.Phase.RUNNING) {
             List<BuiltSegment> built = step.builder().segments(backfill, id);
+            own.save(step.builder().takeShuffled(backfill, id));
             own.store(built, step.order().advances() ? step.builder().bytesForEachShard() : 0);
         }
     }
@@ -129,6 +174,10 @@ public final class Shard {
     /** Backfills start and are attached on all shards at once, so any shard can answer this and the next for all. */
     public boolean isWaiting(Backfill backfill) {
         return backfills.get(backfill.target().index()).phase() == ShardBackfill.Phase.WAITING;
+    }
+
+    public boolean isSuspended(Backfill backfill) {
+        return backfills.get(backfill.target().index()).phase() == ShardBackfill.Phase.SUSPENDED;
     }
 
     public boolean isRunning(Backfill backfill) {

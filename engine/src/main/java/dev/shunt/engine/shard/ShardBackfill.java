@@ -1,16 +1,21 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuiltSegment;
+import dev.shunt.engine.build.SavedRanges;
+import dev.shunt.engine.build.ShuffledRows;
 import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.segment.Segment;
 import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.engine.segment.SegmentIndex;
 import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.engine.store.BatchInput;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
@@ -22,6 +27,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,14 +38,17 @@ import java.util.stream.Stream;
  * that takes the snapshot, the changes wait in a {@link ChangeBuffer}. One later epoch <em>attaches</em> the built segments
  * on all shards, and the buffer is applied after that.
  *
- * <p>Nothing is recorded before the attachment. A shard that is opened again takes the spaces of an unattached backfill for
- * garbage, and the backfill starts anew.
+ * <p>The snapshot is also kept as forks of the sources' spaces. Once a range of the scans has ended, those, the buffer and
+ * the range's rows are recorded. A shard that is opened again then goes on from the very same snapshot with the very same
+ * buffer, so the boundary between the two never moves. With no record, the spaces are garbage and the backfill starts anew.
  */
 final class ShardBackfill {
     enum Phase {
         /** Its inputs get no changes, as the snapshot will have them. */
         WAITING,
         RUNNING,
+        /** It ran in an earlier generation. Its changes are buffered, but its scans have yet to go on. */
+        SUSPENDED,
         ATTACHED
     }
 
@@ -52,18 +61,31 @@ final class ShardBackfill {
     private final ChangeBuffer buffer;
     private Backfill backfill;
     private Phase phase = Phase.WAITING;
+    /** Null unless it is running or suspended, and saves its ranges. */
+    private RangeKeeper ranges;
 
     // For each shape while it runs. A space is 0 until the first block comes.
     private final int[] segmentSpaces;
     private final int[] blocksStored;
 
-    /** {@code recorded} is null unless it was attached. */
-    ShardBackfill(Backfill backfill, ShardState state, SpaceReconciler spaces, byte[] recorded) {
+    /** {@code recorded} is null unless it was attached, and {@code saved} unless it had ranges saved. */
+    ShardBackfill(Backfill backfill, ShardState state, SpaceReconciler spaces, byte[] recorded, byte[] saved) {
         this.backfill = backfill;
         this.state = state;
         this.spaces = spaces;
         segmentSpaces = new int[backfill.shapes().size()];
         blocksStored = new int[segmentSpaces.length];
+        byte[] identity = identity();
+        if (saved != null && Keys.startsWith(saved, identity)) {
+            var in = new ByteReader(saved, identity.length);
+            phase = Phase.SUSPENDED;
+            buffer = new ChangeBuffer(state, spaces, in);
+            ranges = new RangeKeeper(state, spaces, in);
+            return;
+        }
+        if (saved != null) {
+            state.delete(SpaceReconciler.BACKFILLS, StateReader.keyOf(rangesNumber(backfill.id())));
+        }
         if (recorded == null) {
             buffer = new ChangeBuffer(state, spaces);
             return;
@@ -74,6 +96,25 @@ final class ShardBackfill {
         while (in.hasRemaining()) {
             unapplied.add(new Unapplied(in.readVarInt(), in.readInt(), in.readBytes(in.readVarInt())));
         }
+    }
+
+    /** The number of the record of its ranges. */
+    static long rangesNumber(BackfillId id) {
+        return ~id.number();
+    }
+
+    /** Ranges are of use only to the same inputs, in the same order, over the same stores. */
+    private byte[] identity() {
+        var out = new ByteWriter();
+        out.writeVarLong(backfill.inputs().size());
+        for (BatchInput input : backfill.inputs()) {
+            Source source = input.input().flow().source();
+            out.writeInt(input.input().fill().getAsInt());
+            out.writeVarLong(backfill.shapes().indexOf(input.shape()));
+            out.writeVarLong(backfill.sources().indexOf(source));
+            source.stores().forEach(store -> out.writeInt(store.number()));
+        }
+        return out.toByteArray();
     }
 
     Backfill backfill() {
@@ -106,13 +147,35 @@ final class ShardBackfill {
         return Stream.of(
                         Arrays.stream(segmentSpaces),
                         unapplied.stream().mapToInt(Unapplied::space),
+                        rangeSpaces(),
                         IntStream.of(buffer.space()))
                 .flatMapToInt(some -> some)
                 .filter(space -> space != 0);
     }
 
-    void start() {
+    /** Those of them that it needs only until it is attached. Other backfills may share some. */
+    IntStream rangeSpaces() {
+        return ranges == null ? IntStream.empty() : ranges.spaces().filter(space -> space != 0);
+    }
+
+    /** {@code forks} is as in {@link SavedRanges}, or null if it is to save nothing. */
+    void start(Map<Integer, Integer> forks) {
         phase = Phase.RUNNING;
+        ranges = forks == null ? null : new RangeKeeper(state, spaces, forks);
+    }
+
+    SavedRanges resume() {
+        phase = Phase.RUNNING;
+        return ranges.finished();
+    }
+
+    void save(ShuffledRows rows) {
+        if (ranges != null) {
+            ranges.save(rows);
+            if (!rows.points().isEmpty()) {
+                record();
+            }
+        }
     }
 
     /** Stores the blocks that are ready, until they pass so many bytes. */
@@ -155,6 +218,10 @@ final class ShardBackfill {
         segments.sort(Comparator.comparingInt(Segment::space));
         SegmentCatalog.write(state, store, segments);
         Arrays.fill(segmentSpaces, 0);
+        if (ranges != null && ranges.hasFinishedRange()) {
+            state.delete(SpaceReconciler.BACKFILLS, StateReader.keyOf(rangesNumber(backfill.id())));
+        }
+        ranges = null;
         phase = Phase.ATTACHED;
         record();
         return rows;
@@ -185,9 +252,9 @@ final class ShardBackfill {
             arrived.forEach(sums::add);
             return 0;
         }
-        if (phase == Phase.RUNNING || budget <= 0) {
+        if (phase != Phase.ATTACHED || budget <= 0) {
             buffer.append(arrived);
-            if (phase == Phase.ATTACHED && !arrived.isEmpty()) {
+            if (!arrived.isEmpty()) {
                 record();
             }
             return 0;
@@ -225,7 +292,21 @@ final class ShardBackfill {
         return rows;
     }
 
+    private void recordRanges() {
+        var out = new ByteWriter();
+        out.writeBytes(identity());
+        buffer.writeTo(out);
+        ranges.writeTo(out);
+        state.put(SpaceReconciler.BACKFILLS, StateReader.keyOf(rangesNumber(backfill.id())), out.toByteArray());
+    }
+
     private void record() {
+        if (phase != Phase.ATTACHED) {
+            if (ranges != null && ranges.hasFinishedRange()) {
+                recordRanges();
+            }
+            return;
+        }
         var out = new ByteWriter();
         buffer.writeTo(out);
         for (Unapplied part : unapplied) {

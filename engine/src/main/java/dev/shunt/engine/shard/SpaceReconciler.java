@@ -27,7 +27,7 @@ import java.util.function.ToIntBiFunction;
  * Segments and buffers get such numbers too. A segment is freed once no store names it.
  */
 final class SpaceReconciler {
-    /** Has a record for each attached backfill. */
+    /** Has a record for each backfill that is attached, and under another key for each that has ranges saved. */
     static final int BACKFILLS = SegmentCatalog.SPACE + 1;
 
     private static final int DIRECTORY = BACKFILLS + 1;
@@ -131,6 +131,13 @@ final class SpaceReconciler {
     int create() {
         int space = nextNumber();
         state.create(space);
+        return space;
+    }
+
+    /** The same, with what another holds now. */
+    int fork(int origin) {
+        int space = nextNumber();
+        state.fork(space, origin);
         return space;
     }
 

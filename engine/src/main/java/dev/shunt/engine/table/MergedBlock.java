@@ -86,6 +86,15 @@ public final class MergedBlock {
         return loose;
     }
 
+    /** Those of {@link #packedRows()} from one place up to another. */
+    public int[] packedRows(int from, int until) {
+        return Arrays.copyOfRange(packedRows, from - countLooseBefore(from), until - countLooseBefore(until));
+    }
+
+    public List<RowChange> looseRows(int from, int until) {
+        return loose.subList(countLooseBefore(from), countLooseBefore(until));
+    }
+
     /** About what the rows take now. */
     long bytes() {
         long packed = block == null ? 0 : (long) block.bytes() * packedCount / block.size();

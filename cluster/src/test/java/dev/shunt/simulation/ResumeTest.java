@@ -1,0 +1,158 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableWork;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.simulation.EveryStepTest.Fault;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A new generation keeps what a backfill has finished. The audits compare every read with the model throughout. */
+class ResumeTest {
+    private static final long FIRST = Long.getLong("simulation.first", 1);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 1);
+    private static final List<Change> CHANGES = List.of(Change.IN_PLACE, Change.FORK, Change.GREEN, Change.REBUILD);
+
+    static Stream<Arguments> faults() {
+        return LongStream.range(FIRST, FIRST + SEEDS)
+                .boxed()
+                .flatMap(seed -> Stream.of(
+                                MigrationStep.PAUSE,
+                                MigrationStep.SAVE_RANGE,
+                                MigrationStep.CUT,
+                                MigrationStep.RECORD_PROGRESS,
+                                MigrationStep.ATTACH)
+                        .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(seed, step, fault))));
+    }
+
+    @ParameterizedTest(name = "seed {0}, {1}: {2}")
+    @MethodSource("faults")
+    @Tag("long")
+    void aFaultAtEachStepOfARangeCountsNoRowTwiceAndMissesNone(long seed, MigrationStep step, Fault fault) {
+        Change change = CHANGES.get((int) ((seed + step.ordinal() + fault.ordinal()) % CHANGES.size()));
+        Rehearsal rehearsal = longScan(31 * seed + EveryStepTest.seed(step, fault), 600);
+        if (change == Change.REBUILD) {
+            rehearsal.cluster.operator.allowRebuilds();
+        }
+        var struck = new CompletableFuture<Void>();
+        afterARecordedRange(
+                rehearsal,
+                () -> Ambush.lay(rehearsal.cluster, step, EveryStepTest.momentOf(fault), caught -> {
+                    EveryStepTest.strike(rehearsal, fault, caught);
+                    struck.complete(null);
+                }));
+
+        assertThat(rehearsal.migrate(change.target()).phase()).isEqualTo(Phase.DONE);
+
+        rehearsal.finish();
+        assertThat(struck).isDone();
+    }
+
+    @Test
+    void aBackfillEndsThoughNoGenerationLastsAsLongAsItsScan() {
+        Rehearsal rehearsal = longScan(1, 3_000);
+        CompletableFuture<Optional<MigrationReport>> migration =
+                rehearsal.cluster.operator.migrate(Change.IN_PLACE.target());
+
+        int restarts = 0;
+        for (; !migration.isDone(); restarts++) {
+            assertThat(restarts).as("restarts").isLessThan(12);
+            long from = rehearsal.rowsScanned();
+            rehearsal.world.runUntil(
+                    "a third of a scan",
+                    Calm.PATIENCE,
+                    () -> migration.isDone() || rehearsal.rowsScanned() > from + 1_000);
+            var victim = rehearsal.shardLeaderOtherThan(
+                    rehearsal.cluster.log.leader().orElseThrow());
+            rehearsal.cluster.crash(victim);
+            rehearsal.world.after(ofSeconds(1), () -> rehearsal.cluster.revive(victim));
+        }
+
+        assertThat(restarts).isGreaterThan(2);
+        assertThat(rehearsal.await(migration).orElseThrow().phase()).isEqualTo(Phase.DONE);
+        rehearsal.finish();
+    }
+
+    @Test
+    void aCheckpointIsCutAsSoonAsAnyBackfillIsAttached() {
+        Rehearsal rehearsal = longScan(1, 600);
+        rehearsal.cluster.traffic.stop();
+        var delays = new ArrayList<Duration>();
+        watch(rehearsal, delays);
+
+        rehearsal.migrate(Change.FAILING.target());
+
+        assertThat(delays)
+                .hasSizeGreaterThan(1)
+                .allSatisfy(delay -> assertThat(delay).isLessThan(ofSeconds(1)));
+    }
+
+    @Test
+    void historyCountsExactlyTheRowsThatWereReadAgainThoughNoCheckpointHadThem() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        assertThat(redone(calm.migrate(Change.IN_PLACE.target()))).isZero();
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        afterARecordedRange(
+                struck,
+                () -> Ambush.lay(
+                        struck.cluster,
+                        MigrationStep.CUT,
+                        Ambush.Moment.BEFORE,
+                        caught -> EveryStepTest.strike(struck, Fault.SHARD_LEADER_CRASHES_BEFORE, caught)));
+
+        long redone = redone(struck.migrate(Change.IN_PLACE.target()));
+
+        assertThat(redone).isPositive().isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+    }
+
+    private static long redone(MigrationReport report) {
+        return report.work().stream().mapToLong(TableWork::rowsRedone).sum();
+    }
+
+    private static Rehearsal longScan(long seed, int orders) {
+        var roomy = new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000);
+        return new Rehearsal(
+                seed,
+                Setup.steady().withOrders(orders).with(roomy).with(new Limits(100_000, 2_000, 1)),
+                Definition.PLAIN);
+    }
+
+    private static void afterARecordedRange(Rehearsal rehearsal, Runnable then) {
+        Ambush.lay(
+                rehearsal.cluster,
+                MigrationStep.SAVE_RANGE,
+                Ambush.Moment.AFTER,
+                _ -> Ambush.lay(
+                        rehearsal.cluster, MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> then.run()));
+    }
+
+    /** Notes how long after each attachment the next checkpoint is cut. */
+    private static void watch(Rehearsal rehearsal, List<Duration> delays) {
+        Ambush.lay(rehearsal.cluster, MigrationStep.ATTACH, Ambush.Moment.AFTER, _ -> {
+            Duration attached = rehearsal.world.now();
+            Ambush.lay(rehearsal.cluster, MigrationStep.CUT, Ambush.Moment.BEFORE, _ -> {
+                delays.add(rehearsal.world.now().minus(attached));
+                watch(rehearsal, delays);
+            });
+        });
+    }
+}

@@ -1,0 +1,36 @@
+# K14, M8, A12: every new generation started a backfill from nothing
+
+**How it showed.** A backfill of 40 s read 5.7M rows for 2M when a follower was restarted every 28 s (K14). One of 11 s never ended while another
+view kept being set aside (M8). A finished backfill was done again after a kill 2 s later, and `history` did not count it (A12).
+
+**Cause.** A running backfill had its snapshot, its shuffled rows and its place in the buffer outside the checkpoints. A checkpoint was due when
+all of a migration's backfills had finished, and not when one had. Only rows that a checkpoint had counted could count as redone.
+
+**Fix.** The boundary between a backfill and the live changes stays where it was: one snapshot, and one buffer of all changes since. Both now
+outlive the generation.
+
+- The epoch that starts a backfill forks the spaces of its sources. Backfills that start together share the forks.
+- About once a second an order tells the scans to pause. Each does so at the next place from which it can be opened again
+  (`SourceScan.resumesAt`), and sends what it holds. A node reports this once all that it sent is acknowledged.
+- When all nodes have, one epoch saves the **range** on every shard: the chunks that the shard was sent, and the points of its own scans
+  (`OpenRange`, `RangeKeeper`). So a checkpoint has both or neither. All later messages carry that epoch's number, and wait for it on each peer. At first only rows did, and
+  the edit fuzzer found a node that began to sort before it had saved the range, as a peer's end had overtaken the epoch.
+  A range is saved only if some node has a scan left, since then no node can have begun to sort.
+- From the first saved range on, the buffer is recorded too. A shard that is opened with such a record goes on buffering through the replay. Its scans
+  then go on in the forks, and the saved chunks are read back into the sort.
+- A checkpoint is due after each range, attachment and finished backfill. The coordinator remembers over generations how far each fill has come.
+- A scan of a table or of single rows reads no more than it is allowed, where it used to read a whole block on credit.
+
+The other design was to attach each range as a segment, and to go on from a later snapshot. Then each change must be kept or dropped by the range
+of the source row that caused it, through joins and partial aggregates. That moves the boundary at every range, which is where rows get counted twice.
+
+**Left.** The sort at the end, and the range before it, are lost as a whole. A partition of a ranking and a scan of `FedValues` have no place to
+pause in. Resumed backfills do not share scans. If the coordinator dies, `history` misses rows that no checkpoint had counted.
+
+**Tests.** `KnownMigrationBugsTest.aLongScanOutlivesTheLogAndACrashCostsLittleOfIt` has its old assertion back. `ResumeTest` strikes each step of a
+range in the simulation, and so do the random storms. `ResumedBackfillTest` resumes each kind of scan over many blocks, and `ScenarioTest` each golden plan.
+
+**Cost.** While a backfill runs, a write to one of its sources also copies the old entry to the fork. A backfill of over a second writes its shuffled rows
+to all replicas, until it is attached, and the bound on disk has a term for that. Scans stand still for up to a ninth of their time, and there are more checkpoints.
+At feature level 2, `BuildOrder` and `BuildStatus` have one more component, and the space of backfills has a second kind of record. A later release
+must keep the meaning of a scan's positions, and the order of a join's passes, or else change `ShardBackfill.identity`.
