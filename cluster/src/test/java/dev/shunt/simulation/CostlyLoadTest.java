@@ -156,7 +156,7 @@ class CostlyLoadTest {
         pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
         world.runFor(Rehearsal.FRESHNESS);
 
-        Client.Reading reading = await(client().readLatest(false, Duration.ZERO, "orders"::equals));
+        Client.Reading reading = awaitAtOnce(client().readLatest(false, Duration.ZERO, "orders"::equals));
         assertThat(reading.rows().getOrDefault("orders", List.of())).contains(List.of(FIRST_KEY - 1, 1, 50));
     }
 
@@ -169,7 +169,8 @@ class CostlyLoadTest {
         cluster.crash(new NodeId(1));
         world.runFor(Rehearsal.FRESHNESS.multipliedBy(2));
 
-        EventDrivenGateway.Pinned pinned = await(client().gateway().pin(FindFrontier.latest(CommitPoint.START, false)));
+        EventDrivenGateway.Pinned pinned =
+                awaitAtOnce(client().gateway().pin(FindFrontier.latest(CommitPoint.START, false)));
         Frontier frontier = pinned.frontier();
         assertThat(frontier.interim().filter(_ -> frontier.beforeLoad().isEmpty()).stream()
                         .flatMap(interim -> interim.unreadableIn(pinned.catalog()).stream()))
@@ -235,6 +236,10 @@ class CostlyLoadTest {
 
     private Ledger ledger() {
         return cluster.log.witness();
+    }
+
+    private <T> T awaitAtOnce(CompletableFuture<T> future) {
+        return world.await("a read", ofSeconds(1), future);
     }
 
     private <T> T await(CompletableFuture<T> future) {
