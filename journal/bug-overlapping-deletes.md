@@ -9,11 +9,14 @@ And after `DELETE 0` in an open transaction, its `COMMIT` removed the row that a
 again. If those are all still there, the commit is sent again, without the deletions that had found nothing. So an overwrite refuses nothing, and neither does
 a conflict that the ledger only suspects from a load's bounds.
 
-**Test.** `OverlappingDeletesTest`.
+A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
+
+**Tests.** `OverlappingDeletesTest`, `DroppedTableIT`.
 
 **Cost.** Without locks, a count that the client has already seen can be kept true only by refusing the commit. So a blind transaction now fails with `40001` if
 another has deleted a row that it counted. One of over 1 MiB also does if a row has come where it counted none, and looks its keys up twice.
-Each conflict costs two more rounds through the coordinator. The reply to `pending`, of feature level 2, has one more field.
+Each conflict costs two more rounds through the coordinator: beside five connections that overwrote one key, a `DELETE` of it took about 0.3 s on a busy machine.
+The reply to `pending`, of feature level 2, has one more field.
 
 **Still open.** The ledger knows that a key was written, but not whether it was deleted. Making these exact in this way would refuse writes that do no harm:
 - A load can be sent only once, so it is checked just before its commit and not in it. A large `DELETE` that has reserved its place is not seen until it commits.

@@ -7,6 +7,8 @@
 **Fix.** The three ways to a table (the binder, the quick binder of literal writes, and `COPY`) ask `Schema.resolve` for a bare name, and a
 session answers by its `SearchPath`. A prepared statement is bound again when the path changes. `current_schema` follows it too. A graph's files are not affected.
 
+**Still open.** `current_schemas` and `pg_table_is_visible` ignore the path.
+
 **Test.** `SearchPathTest`.
 
 **Cost.** A client whose path lacks `public` no longer finds that schema's tables by bare names, as in PostgreSQL. A new table can hide one in a later

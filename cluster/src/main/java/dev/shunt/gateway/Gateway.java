@@ -73,7 +73,7 @@ public final class Gateway implements Database, Worker.Readers {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
-        keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), shape);
+        keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), this::recentCatalog, shape);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator, () -> shape.get().featureLevel(), CoordinatorLink.PATIENCE);
         loads = new Loads(

@@ -2,6 +2,7 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.FoundKeys;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
 import dev.shunt.protocol.EpochId;
@@ -35,6 +36,7 @@ record KeyLookup(
         CoordinatorLink coordinator,
         Pins pins,
         PendingRows pendingRows,
+        Supplier<Catalog> catalog,
         Supplier<ClusterShape> shape) {
     private static final int LEVEL_WITH_PENDING_WRITES = 2;
 
@@ -47,6 +49,7 @@ record KeyLookup(
             } catch (InterruptedException _) {
                 throw CoordinatorLink.cancelled();
             } catch (ExecutionException _) {
+                requireLive(table);
                 // The point or a file was lost, and after the failover or the checkpoint there will be another point.
                 if (!CoordinatorLink.pause()) {
                     throw CoordinatorLink.cancelled();
@@ -54,6 +57,14 @@ record KeyLookup(
             }
         }
         throw Loads.notCommitted("a node that has some of its keys cannot be reached; run it again");
+    }
+
+    /** The keys of a table that has been dropped will never be found, however long one waits. */
+    private void requireLive(Store.Table table) {
+        if (catalog.get().tables().values().stream()
+                .noneMatch(live -> live.store().id().equals(table.id()))) {
+            throw Loads.notCommitted("its table was dropped or redefined meanwhile; run it again");
+        }
     }
 
     private FoundKeys attempt(Store.Table table, List<byte[]> keys) throws InterruptedException, ExecutionException {

@@ -74,6 +74,23 @@ class NodeFolderTest {
     }
 
     @Test
+    void aFolderWhoseSoundCopiesAreOfANewerReleaseIsRefusedAndLeftAsItWas(@TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "abc");
+        var copies = List.of(new CheckedFile(path.resolve("founding")), new CheckedFile(path.resolve("founding.copy")));
+        String newer = copies.getFirst().read().orElseThrow().replaceFirst("\\d+", "9999");
+        for (CheckedFile copy : copies) {
+            copy.write(newer);
+        }
+
+        assertThatThrownBy(() -> folder.claim(settings(path, "abc", 0)))
+                .hasMessageContaining("is of a newer release: it has disk format 9999");
+        for (CheckedFile copy : copies) {
+            assertThat(copy.read()).contains(newer);
+        }
+        assertThat(folder.log()).exists();
+    }
+
+    @Test
     void aFolderOfAnEarlierReleaseIsUnnamedAndAnotherNodesIsRefused(@TempDir Path path) throws IOException {
         NodeFolder folder = used(path, "abc");
         assertThatThrownBy(() -> folder.claim(settings(path, "abc", 1))).hasMessageContaining("and not");

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -76,6 +77,12 @@ class SearchPathTest {
         assertThat(connection.getSchema()).isEqualTo("public");
         execute(connection, "SET search_path = nowhere");
         assertThat(connection.getSchema()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("W15: current_schemas and pg_table_is_visible ignore search_path")
+    void theCatalogsFunctionsFollowThePath() throws SQLException {
+        assertThat(rows(connection, "SELECT current_schemas(false)")).isEqualTo("{staging}");
     }
 
     @Test
