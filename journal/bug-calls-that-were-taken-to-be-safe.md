@@ -7,6 +7,7 @@
 
 **Fix.** `->>` and `#>>` of a `json` are now known to fail, and are checked. The others are marked `grows`: at the limit they stop even lenient
 evaluation. A read then fails with `54000`, and a store that computes one is set aside, and built again once the row is mended.
+An aggregate's argument [has a check](bug-long-text-in-shared-groups.md) instead.
 A check for each `||` was the other way. It would have made most edits of a text formula read every row.
 
 **Tests.** `UnwatchedCallsTest` tries every overload and cast that the planner takes to be safe on extreme values, which found no other.

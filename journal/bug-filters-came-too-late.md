@@ -11,7 +11,7 @@ subquery was computed for all its rows.
 something can fail. Other conditions stay, so that editing them still touches no store. `Lifter` joins a subquery with the outer values first, if
 it takes the value of another. `LateralInputs` applies a `WHERE` to the values for which a `LATERAL` subquery is computed, in queries too.
 
-**Left.** A condition on the time is not moved. A subquery that is not correlated, that stands in a `CASE`, or whose outer rows use the time, is still computed when no row uses it.
+**Left.** A condition on the time [guards only functions and subqueries](bug-views-of-the-time-refused.md). A subquery that is not correlated, or that stands in a `CASE`, is still computed when no row uses it.
 
 **Test.** `FailingRowsTest`, and `where-guards-a-function-in-from.sql`.
 

@@ -2,6 +2,7 @@ package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.builtin.Texts;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -55,7 +56,9 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
         String outlook = isCatchingUp()
                 ? "It is catching up, and can be read again once it has"
                 : "Mend the rows and run shunt apply, or redefine or drop the view";
+        // The limit on a value's length is no defect, but it reaches the log as any other exception does.
         return new SqlException(
-                cause.state, "view \"%s\" was set aside because %s. %s.".formatted(view, reason, outlook));
+                reason.endsWith(Texts.TOO_LONG) ? SqlState.LIMIT_EXCEEDED : cause.state,
+                "view \"%s\" was set aside because %s. %s.".formatted(view, reason, outlook));
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views that use the time equal PostgreSQL's answer for the same time, as the clock moves and rows change. */
 class ClockTest {
@@ -139,12 +140,18 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
                 "SELECT id, n FROM (SELECT *, now() - at AS age FROM events) e, LATERAL (SELECT count(*) AS n FROM kinds WHERE kind = e.id) k WHERE age < INTERVAL '1 hour'",
                 "SELECT (SELECT count((SELECT kind FROM kinds WHERE name = k.name)) FROM kinds k WHERE k.kind = e.id) FROM events e WHERE now() - at < INTERVAL '1 hour'",
                 "SELECT k.name FROM kinds k LEFT JOIN events e ON e.id = length(k.name) JOIN kinds o ON o.kind = coalesce(e.kind, 0) WHERE coalesce(now() - at < INTERVAL '1 hour', true)",
-                "SELECT d.id, body ->> 'a' FROM documents d JOIN events e ON e.kind::text = body ->> 'kind' WHERE now() - e.at < d.at - e.at"
+                "SELECT d.id, body ->> 'a' FROM documents d JOIN events e ON e.kind::text = body ->> 'kind' WHERE now() - e.at < d.at - e.at",
+                "SELECT array_agg(id) FROM (SELECT id FROM ages ORDER BY age) a",
+                "SELECT kind, string_agg(id::text, ',') FROM (SELECT * FROM events ORDER BY now() - at) e GROUP BY kind",
+                "SELECT d.body ->> 'a' FROM events e LEFT JOIN documents d ON d.id = e.kind AND now() - d.at > INTERVAL '1 hour'",
+                "SELECT id, n FROM ages a, LATERAL (SELECT count(*) AS n FROM kinds WHERE kind < a.id) k WHERE age < INTERVAL '1 hour'",
+                "SELECT (SELECT count((SELECT kind FROM kinds WHERE name = k.name)) FROM kinds k WHERE k.kind = a.id) FROM recent a"
             })
     void aConditionThatChangesEverySecondIsKeptOutOfTheStores(String query) {
         List<SourceFile> graph = graph("""
 CREATE TABLE documents (id INT PRIMARY KEY, at TIMESTAMPTZ, body JSON);
 CREATE VIEW ages AS SELECT id, kind, now() - at AS age FROM events;
+CREATE VIEW recent AS SELECT * FROM ages WHERE age < INTERVAL '1 hour';
 CREATE VIEW v AS\s""" + query);
 
         assertThat(new Planner()
@@ -152,6 +159,35 @@ CREATE VIEW v AS\s""" + query);
                         .next()
                         .views())
                 .containsKey("v");
+    }
+
+    @Test
+    void onlyTheViewThatCannotStoreItsOrderLosesIt() throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, """
+CREATE VIEW ages AS SELECT id, now() - at AS age, current_date - day AS days FROM events WHERE id IN (1, 2, 3);
+CREATE VIEW by_day AS SELECT array_agg(id) AS ids FROM (SELECT id FROM ages ORDER BY days, id DESC) a;
+CREATE VIEW by_second AS SELECT array_agg(id) AS ids FROM (SELECT id FROM ages ORDER BY age) a;
+CREATE VIEW below AS SELECT array_agg(id) FROM (SELECT id FROM by_second, unnest(ids) id ORDER BY id DESC) a""");
+            rig.tick(Instant.EPOCH, START);
+
+            assertThat(rig.read("by_day")).containsExactly(List.of("{2,3,1}"));
+            assertThat(rig.read("below")).containsExactly(List.of("{3,2,1}"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("S6: a view does not follow a subquery's order by a value that changes every second")
+    void anOrderThatChangesEverySecondIsFollowed() throws SQLException {
+        String query = "SELECT array_agg(id) FROM (SELECT id FROM events WHERE id <= 3 ORDER BY now() - at) e";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, "CREATE VIEW v AS " + query);
+            rig.tick(Instant.EPOCH, START);
+
+            assertAgrees(rig, postgres, query, START);
+        }
     }
 
     @Test

@@ -1,15 +1,24 @@
 package dev.shunt.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.database.SetAside;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.testing.Postgres;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view fails where PostgreSQL does, and only there. */
 class FailingRowsTest {
@@ -59,6 +68,10 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
             "SELECT id, CASE WHEN opened > current_date THEN ref::int END FROM events",
             "SELECT id FROM events WHERE id <> 2 AND due::date < current_date AND abs(ref::int + id) * 2 > id + 1",
             "SELECT id, (SELECT " + REGION + " FROM customers c WHERE c.id = customer) FROM orders",
+            "SELECT id, (SELECT " + REGION
+                    + " FROM customers c WHERE c.id = e.id) FROM events e WHERE id = 1 AND opened < current_date",
+            "SELECT id, n FROM (SELECT * FROM events WHERE opened < current_date) e, LATERAL (SELECT count(*) AS n FROM jsonb_array_elements(payload)) s WHERE kind = 'cart'",
+            "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE opened - (id - 1) * 100000 > current_date - 90000",
             "SELECT id, (SELECT count(*) FROM customers c WHERE c.id = customer AND " + REGION + " = 'BE') FROM orders",
             "SELECT id, (SELECT " + REGION + " FROM customers c WHERE c.id = customer ORDER BY 1 LIMIT 1) FROM orders",
             "SELECT id FROM orders WHERE EXISTS (SELECT 1 FROM customers c WHERE c.id = customer AND " + REGION
@@ -111,12 +124,86 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
+    @ExpectedToFail("S10: a subquery that is not correlated is computed although no row uses it")
+    void aSubqueryOfNoRowsFailsNothing() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT id, (SELECT max(" + REGION + ") FROM customers c) FROM nothing");
+    }
+
+    @Test
+    @ExpectedToFail("S10: a subquery in a CASE is computed for the rows that take another branch")
+    void aSubqueryInAnotherBranchFailsNothing() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT id, CASE WHEN id = 1 THEN (SELECT " + REGION
+                + " FROM customers c WHERE c.id = e.id) END FROM events e");
+    }
+
+    @Test
+    @ExpectedToFail("S7: a condition on the time does not guard the key of a left join")
+    void theTimeGuardsTheKeyOfALeftJoin() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE opened - (e.id - 1) * 100000 > current_date - 90000");
+    }
+
+    @Test
     void aTextThatIsTooLongIsNotTakenForNull() throws SQLException {
         try (Connection postgres = loaded();
                 var rig = new PlannerRig(postgres, graph("SELECT length(string_agg(city, ',')) FROM customers"))) {
             rig.mirror("UPDATE customers SET city = repeat('x', 9000000)");
 
             assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("requested length too large");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"max(city || city)", "sum(length(concat(city, city)))", "count(DISTINCT city || city)"})
+    void aTextThatIsTooLongFailsNoOtherView(String aggregate) throws SQLException {
+        String views = "SELECT %s FROM customers; CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM customers";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(views.formatted(aggregate)))) {
+            rig.mirror("INSERT INTO customers VALUES (3, repeat('x', 9000000))");
+
+            assertThat(rig.read("other")).containsExactly(List.of("3"));
+            assertThatThrownBy(() -> rig.read("v"))
+                    .isInstanceOfSatisfying(
+                            SqlException.class,
+                            error -> assertThat(error.state()).isEqualTo(SqlState.LIMIT_EXCEEDED));
+
+            rig.mirror("DELETE FROM customers WHERE id = 3");
+            rig.verify("once the row is gone");
+        }
+    }
+
+    /** Each is a view with a place for a formula. Without the concatenation it needs the same stores. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT o.id, length(%s) FROM orders o JOIN customers c ON c.id = o.customer + 2",
+                "SELECT o.id, n FROM orders o LEFT JOIN (SELECT id + 0 AS id, length(%s) AS n FROM customers) c ON c.id = o.customer + 2",
+                "SELECT id, n, rank() OVER (ORDER BY id %% 2) FROM (SELECT id, length(%s) AS n FROM customers) c",
+                "SELECT id, length(%s) FROM customers UNION ALL SELECT id, 0 FROM orders",
+                "SELECT length(%s) FROM (SELECT max(city) AS city FROM customers) c"
+            })
+    void aColumnThatIsTooLongFailsNoOtherView(String view) throws SQLException {
+        String views = view.formatted("city || city") + "; CREATE MATERIALIZED VIEW other AS " + view.formatted("city");
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(views))) {
+            rig.mirror("INSERT INTO customers VALUES (3, repeat('x', 9000000))");
+
+            assertThat(rig.read("other")).anyMatch(row -> row.contains("9000000"));
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("requested length too large");
+        }
+    }
+
+    @Test
+    void aViewThatIsSetAsideForSuchATextNamesTheLimit() throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph("SELECT count(*) FROM customers GROUP BY city || city"))) {
+            var failure = (StoreFailure)
+                    catchThrowable(() -> rig.mirror("INSERT INTO customers VALUES (3, repeat('x', 9000000))"))
+                            .getCause();
+            String reason = "of an internal error: " + failure.getCause();
+            var group = new SetAside(failure.stores(), SetAside.Cause.INTERNAL_ERROR, reason, 0, Optional.empty());
+
+            assertThat(group.errorFor("v").state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
         }
     }
 

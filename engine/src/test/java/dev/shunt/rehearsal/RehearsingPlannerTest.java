@@ -28,6 +28,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wrong rule is stood in for by planning other SQL than the plan claims to be for, or by damaging its transition. */
 class RehearsingPlannerTest {
@@ -68,6 +69,19 @@ class RehearsingPlannerTest {
             })
     void rowsAreFoundThatPassANarrowFilter(String filter) {
         assertThat(rehearse(plan(planner, filter))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    @Test
+    @ExpectedToFail("A rehearsal passes without comparing a view that stays empty")
+    void rowsAreFoundThatPassAFilterOnAHash() {
+        assertThat(rehearse(plan(planner, "md5(status) LIKE 'abcd%'"))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    @Test
+    @ExpectedToFail("A rehearsal leaves out the views of the time")
+    void aViewOfTheTimeIsCompared() {
+        assertThat(rehearse(plan(planner, "shop < extract(year FROM now())")))
+                .isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 
     @Test

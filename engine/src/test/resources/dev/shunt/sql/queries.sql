@@ -204,3 +204,6 @@ SELECT a, a AS y, count(*) FROM t GROUP BY CUBE (a, 2)
 SELECT substring('hello' FROM '2' FOR '3'), substring(s FROM 'a%' FOR '#') FROM t
 -- A single constant among columns is compared by itself
 SELECT id, d IN (d::timestamptz + interval '1 hour', '2024-01-31 10:00') FROM t
+-- A subquery's order passes a query that has subqueries of its own
+SELECT array_agg(x) FROM (SELECT (SELECT count(*) FROM u WHERE u.id = o.a) || '/' || id AS x FROM (SELECT * FROM t ORDER BY id DESC) o) p
+SELECT array_agg(id) FROM (SELECT id FROM (SELECT * FROM t ORDER BY id DESC) o WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.id = o.a + 100)) p

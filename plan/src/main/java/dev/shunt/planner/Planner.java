@@ -6,6 +6,7 @@ import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
@@ -68,7 +69,7 @@ public final class Planner {
         boolean sameText = desired.equals(live.sources());
         // A full refresh of the same text brings up to date what another release has planned.
         if (!sameText || options.fullRefresh()) {
-            var graph = new ClockedGraph(reader.read(desired), live.catalog(), Instant.now());
+            var graph = new ClockedGraph(reader.read(desired), desired, live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
                     graph,
                     planned -> new Planning(
@@ -130,7 +131,9 @@ public final class Planner {
             if (readers.isEmpty()) {
                 return plan;
             }
-            if (!graph.join(readers)) {
+            Dataflow next = plan.next().dataflow();
+            var stores = Downstream.of(ClockedGraph.storesOfTime(next), List.of(next));
+            if (!graph.adapt(readers, Downstream.views(stores, plan.next().catalog()))) {
                 throw new Refusal("""
 The use of now() in %s would rewrite stored rows every second, as what follows from it is grouped, ranked or joined, \
 there or in a view below. Use current_date, or compare a column with it directly, as in ts > now() - INTERVAL '1 hour'.""".formatted(String.join(", ", readers)));

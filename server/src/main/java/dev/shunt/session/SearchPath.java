@@ -75,6 +75,11 @@ record SearchPath(List<String> schemas) {
         }
 
         @Override
+        public void requireSetting(String name) {
+            Setting.named(name);
+        }
+
+        @Override
         public Optional<List<Field>> fields(String name) {
             return names.fields(name);
         }

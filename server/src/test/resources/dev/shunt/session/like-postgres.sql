@@ -189,6 +189,13 @@ SELECT unnest(string_to_array(name, '|')), pg_catalog.quote_ident('a') FROM item
 SELECT pg_proc FROM (SELECT id AS pg_proc, 'f' AS contype FROM item) i JOIN pg_class c ON pg_proc = 1 AND c.oid = 'item'::regclass
 SELECT contype, pg_catalog.quote_ident('a') FROM (SELECT 'f'::text AS contype FROM item) i WHERE contype = 'f'
 WITH pg_language AS (SELECT id FROM item) SELECT id FROM pg_language
+SELECT array_agg(proname) AS names, pg_catalog.string_agg(proname, ',') FROM pg_proc WHERE proname = 'no_such'
+SELECT id, labels FROM item JOIN (SELECT array_agg(enumlabel) AS labels FROM pg_enum) e ON true
+SELECT enumtypid, array_agg(enumlabel) FROM pg_enum GROUP BY enumtypid
+SELECT current_setting('no_such_setting') FROM item
+SELECT current_setting('no_such_setting', true) AS none FROM item
+SELECT pg_catalog.format('%s%% of %I''s is %L, %L, %L or %s', qty, 'A b', 'it''s', 'a\b', NULL::text, qty > 0) AS text FROM item
+SELECT pg_catalog.format('%s and %s', qty) AS text FROM item
 
 -- The catalogs' own arrays. A vector is subscripted from 0.
 SELECT indkey, indkey[0] AS first, 3 = ANY (indkey) AS has, array_lower(indkey, 1), array_upper(indkey, 1), array_to_string(indkey, ';') FROM pg_index WHERE indrelid = 'pair'::regclass

@@ -15,6 +15,9 @@ public interface Schema {
         return bareName;
     }
 
+    /** Fails if a connection has no such setting. */
+    default void requireSetting(String name) {}
+
     /** The first schema in which bare names are looked for, of those that exist. */
     default Optional<String> currentSchema() {
         return Optional.of("public");

@@ -116,6 +116,13 @@ public final class Expressions {
                 : new Call(Function.CAST, List.of(value), Type.TEXT);
     }
 
+    /** NULL where the expression fails. */
+    public static Expression unlessItFails(Expression value) {
+        var failure = new Call(Function.FAILURE_OF, List.of(value), Type.TEXT);
+        var succeeds = new Call(Function.IS_NULL, List.of(failure), Type.BOOLEAN);
+        return new Call(Function.CASE, List.of(succeeds, value, new Constant(null, value.type())), value.type());
+    }
+
     static boolean isHuge(Object value) {
         return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT;
     }

@@ -158,7 +158,7 @@ public final class FunctionDescriptor {
         return !takesNulls;
     }
 
-    boolean canOutgrowLimit() {
+    public boolean canOutgrowLimit() {
         return grows;
     }
 

@@ -13,6 +13,7 @@ import dev.shunt.sql.bind.Environment;
 import dev.shunt.sql.bind.FromClause;
 import dev.shunt.sql.bind.QueryBinder;
 import dev.shunt.sql.bind.SelectScope;
+import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.bind.Suggestions;
 import dev.shunt.sql.bind.TermBinder;
 import dev.shunt.sql.bind.Types;
@@ -35,8 +36,8 @@ final class DefinitionBinder {
         this.environment = Environment.of(Binding.ofDefinition(schema, zone));
     }
 
-    ViewDefinition view(Definition.View view) {
-        environment.binding().enterView(view.name().text());
+    ViewDefinition view(Definition.View view, Subqueries subqueries) {
+        environment.binding().enterView(view.name().text(), subqueries);
         BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
         if (query.names().isEmpty()) {
             throw SourceError.unsupported(query.offset(), "a view without columns");

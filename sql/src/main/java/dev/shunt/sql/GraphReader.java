@@ -10,6 +10,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.FunctionNames;
+import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.parse.RenamingComments;
 import dev.shunt.sql.syntax.Definition;
@@ -30,11 +31,20 @@ import java.util.Optional;
  * view whose text and whose inputs' columns have not changed since comes back as the same object.
  */
 public final class GraphReader {
+    private final Subqueries subqueries;
     private Map<String, List<Definition>> parsedByText = Map.of();
     private Map<ViewContext, ViewDefinition> boundViews = Map.of();
 
     /** All that binding a view depends on. */
     private record ViewContext(String sql, Zone zone, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
+
+    public GraphReader() {
+        this(Subqueries.GUARDED);
+    }
+
+    public GraphReader(Subqueries subqueries) {
+        this.subqueries = subqueries;
+    }
 
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public synchronized Graph read(List<SourceFile> files) {
@@ -82,7 +92,7 @@ public final class GraphReader {
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
                         .or(() -> errors.attempt(
-                                declaration, () -> new DefinitionBinder(schema, context.zone).view(view)));
+                                declaration, () -> new DefinitionBinder(schema, context.zone).view(view, subqueries)));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

@@ -115,11 +115,7 @@ final class ClockColumns {
 
     /** Every row has a period, also one that a CASE keeps from the comparison. The value still fails where it is written. */
     private Expression unlessItFails(Expression value) {
-        if (!Relations.canFailOver(input, value)) {
-            return value;
-        }
-        Expression succeeds = IN_UTC.call(Function.IS_NULL, IN_UTC.call(Function.FAILURE_OF, value));
-        return new Call(Function.CASE, List.of(succeeds, value, new Constant(null, value.type())), value.type());
+        return Relations.canFailOver(input, value) ? Expressions.unlessItFails(value) : value;
     }
 
     private List<Expression> join(

@@ -3,15 +3,19 @@ package dev.shunt.planner.clock;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,9 +27,14 @@ public final class ClockedGraph {
     private final Graph written;
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
+    private final Concessions concessions;
+
+    /** The views whose state needed the time before it was joined. */
+    private final Set<String> suspected = new HashSet<>();
 
     /** {@code now} counts only if the live version has no clock yet. */
-    public ClockedGraph(Graph written, Catalog live, Instant now) {
+    public ClockedGraph(Graph written, List<SourceFile> sources, Catalog live, Instant now) {
+        concessions = new Concessions(sources);
         this.written = written;
         start = live.table(ClockTables.TICKS)
                 .map(table -> table.columns().getFirst().defaultValue())
@@ -37,7 +46,10 @@ public final class ClockedGraph {
                 written.tables().stream()
                         .map(table -> table.name().equals(ClockTables.TICKS) ? ClockTables.ticksFrom(start) : table)
                         .toList(),
-                written.views().stream().map(this::planned).toList(),
+                written.views().stream()
+                        .map(concessions::appliedTo)
+                        .map(this::planned)
+                        .toList(),
                 written.renamings());
     }
 
@@ -52,9 +64,36 @@ public final class ClockedGraph {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Has these views join the clock from now on. False if they all do already. */
-    public boolean join(Set<String> views) {
-        return joined.addAll(views);
+    /** The stores that would evaluate a call of the clock. */
+    public static List<StoreId> storesOfTime(Dataflow dataflow) {
+        return dataflow.stores().stream()
+                .filter(store -> store instanceof Store.Derived derived
+                        && derived.inputs().stream()
+                                .anyMatch(input -> !input.flow().clockReaders().isEmpty()))
+                .map(Store::id)
+                .toList();
+    }
+
+    /**
+     * Changes the graph so that its stores may do without calls of the clock. False if nothing is left to try.
+     *
+     * @param readers the views whose calls are stored. They join the clock, if they do not already
+     * @param storing the views that need those stores
+     */
+    public boolean adapt(Set<String> readers, List<String> storing) {
+        suspected.addAll(storing);
+        return joined.addAll(readers) || concede(storing) || concede(suspected);
+    }
+
+    /** Only the first of them gives way, as the others may just be reading it. */
+    private boolean concede(Collection<String> views) {
+        for (ViewDefinition view : written.views()) {
+            if (views.contains(view.name()) && concessions.makeFor(view)) {
+                joined.clear();
+                return true;
+            }
+        }
+        return false;
     }
 
     private ViewDefinition planned(ViewDefinition view) {

@@ -43,6 +43,13 @@ final class Risks {
         return Facts.canFail(Terms.toExpression(term, new Risks()::bounded));
     }
 
+    /** Whether some part of it can be too long. That stops whatever computes it, and does not count as a failure. */
+    static boolean canOutgrowLimit(Term term) {
+        return term instanceof Term.Call call
+                && (call.function().descriptor().canOutgrowLimit()
+                        || call.arguments().stream().anyMatch(Risks::canOutgrowLimit));
+    }
+
     /** Whether all that can fail in it is taking text out of a JSON. */
     static boolean failsOnlyInJson(Term term) {
         return !canFail(withoutJson(term)) && canFail(term);

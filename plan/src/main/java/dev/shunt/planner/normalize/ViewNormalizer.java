@@ -192,7 +192,8 @@ final class ViewNormalizer {
             if (Risks.canFail(call.argument(), input)) {
                 note(input.block().rows(), argument);
             }
-            calls.add(new Aggregation.Call(call.kind(), argument, call.distinct(), call.type()));
+            calls.add(new Aggregation.Call(
+                    call.kind(), withinLimit(input.block().rows(), argument), call.distinct(), call.type()));
         }
         int width = keys.size() + calls.size();
         calls.addAll(Aggregation.sumsThatCanOverflow(calls));
@@ -200,6 +201,16 @@ final class ViewNormalizer {
                 sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls);
         groups.columns().stream().skip(width).forEach(sum -> note(groups.rows(), sum));
         return Draft.safe(groups.with(groups.columns().subList(0, width)));
+    }
+
+    /** Views with other aggregates share the groups' store, so an argument that is too long must fail a check, and not stop that store. */
+    private Term withinLimit(Rows rows, Term argument) {
+        if (!Risks.canOutgrowLimit(argument) || Terms.usesClock(argument)) {
+            return argument;
+        }
+        Term failure = Terms.call(Function.FAILURE_OF, Type.TEXT, argument);
+        hazards.add(new Hazard(rows.supplying(List.of(argument)), failure));
+        return Terms.when(Terms.test(Function.IS_NULL, failure), argument);
     }
 
     private Draft inputOf(Relation.Aggregate aggregate) {

@@ -20,10 +20,50 @@ final class EmptyCatalogs {
     private static final Set<String> AGGREGATES =
             Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every");
 
+    private static final Set<String> COLLECTING = Set.of("array_agg", "string_agg", "json_agg", "jsonb_agg");
+
     private EmptyCatalogs() {}
 
     /** Takes what may be one SELECT, from that word on. */
     static boolean giveNoRows(List<Piece> select) {
+        return readNoRows(select) && !collectsAll(select);
+    }
+
+    /** Whether it has one row, in which every column is an aggregate that is NULL for no rows. */
+    static boolean giveNulls(List<Piece> select) {
+        return readNoRows(select)
+                && collectsAll(select)
+                && select.stream().noneMatch(piece -> piece.isAny(Set.of("having", "limit", "offset")))
+                && Piece.items(selectList(select)).stream().allMatch(EmptyCatalogs::isCollectingCall);
+    }
+
+    private static boolean collectsAll(List<Piece> select) {
+        return select.stream().noneMatch(piece -> piece.is("group")) && collects(selectList(select));
+    }
+
+    private static boolean collects(List<Piece> pieces) {
+        return pieces.stream().noneMatch(piece -> piece.is("over"))
+                && pieces.stream()
+                        .anyMatch(piece -> piece.isAny(COLLECTING)
+                                || (piece instanceof Piece.Group group
+                                        && !group.isQuery()
+                                        && collects(group.pieces())));
+    }
+
+    private static boolean isCollectingCall(List<Piece> item) {
+        int call = Piece.find(item, 0, Piece.Group.class::isInstance);
+        return call > 0
+                && item.get(call - 1).isAny(COLLECTING)
+                && (call == 1 || (call == 3 && item.get(1).is(".")))
+                && (item.size() <= call + 2 || item.get(call + 1).is("as"));
+    }
+
+    private static List<Piece> selectList(List<Piece> select) {
+        return select.subList(1, Piece.find(select, 0, piece -> piece.is("from")));
+    }
+
+    /** Whether its FROM and WHERE leave no rows, and it has no aggregate that needs a type or gives a number. */
+    static boolean readNoRows(List<Piece> select) {
         int from = Piece.find(select, 0, piece -> piece.is("from"));
         if (from == select.size()
                 || !select.getFirst().is("select")
@@ -42,14 +82,20 @@ final class EmptyCatalogs {
         return Selects.tables(query).anyMatch(NAMES::contains);
     }
 
-    /** A SELECT of no rows with the same names. What a star stands for is left out. */
+    /** A SELECT with the same names and rows. What a star stands for is left out. */
     static List<Piece> standIn(List<Piece> select) {
-        return Piece.parse(Piece.items(select.subList(1, Piece.find(select, 0, piece -> piece.is("from")))).stream()
-                .map(item -> "NULL AS "
-                        + (item.isEmpty() || item.getLast().name().isEmpty()
-                                ? "\"?column?\""
-                                : item.getLast().sql()))
-                .collect(Collectors.joining(", ", "SELECT ", " WHERE false")));
+        return Piece.parse(Piece.items(selectList(select)).stream()
+                .map(item -> "NULL AS " + nameOf(item))
+                .collect(Collectors.joining(", ", "SELECT ", giveNulls(select) ? "" : " WHERE false")));
+    }
+
+    private static String nameOf(List<Piece> item) {
+        if (!item.isEmpty() && item.getLast().name().isPresent()) {
+            return item.getLast().sql();
+        }
+        return item.size() > 1 && item.get(item.size() - 2).isAny(COLLECTING)
+                ? item.get(item.size() - 2).sql()
+                : "\"?column?\"";
     }
 
     private static boolean joinsOne(List<Piece> from) {

@@ -125,7 +125,7 @@ final class OperandRewriter {
             boolean negated =
                     written.size() > 1 && written.get(written.size() - 2).is("not");
             written.add(new Piece.Done(negated ? "(NULL) IS NOT FALSE" : "(NULL) IS TRUE"));
-        } else if (EmptyCatalogs.giveNoRows(raw.pieces())
+        } else if (EmptyCatalogs.readNoRows(raw.pieces())
                 && !written.isEmpty()
                 && !written.getLast().isAny(BEFORE_A_SET)
                 && !name.equals("array")
@@ -153,6 +153,7 @@ final class OperandRewriter {
             return;
         }
         Functions.call(ofVector && Functions.exists(name + "_of_vector") ? name + "_of_vector" : name, arguments)
+                .or(() -> name.equals("format") ? FormatCalls.expand(arguments) : Optional.empty())
                 .ifPresentOrElse(result -> replaceCall(name, result), () -> written.add(new Piece.Group(true, inside)));
     }
 

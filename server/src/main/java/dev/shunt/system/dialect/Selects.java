@@ -30,7 +30,7 @@ final class Selects {
     }
 
     private static List<Piece> block(List<Piece> select) {
-        if (EmptyCatalogs.giveNoRows(select)) {
+        if (EmptyCatalogs.giveNoRows(select) || EmptyCatalogs.giveNulls(select)) {
             return EmptyCatalogs.standIn(select);
         }
         int from = Piece.find(select, 0, piece -> piece.is("from"));

@@ -1,10 +1,12 @@
 package dev.shunt.sql.bind;
 
+import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.Schema;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Typing;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -27,6 +29,7 @@ public final class Binding {
     private int outerReferences;
     private boolean usedExecution;
     private Optional<String> view = Optional.empty();
+    private Subqueries subqueries = Subqueries.GUARDED;
 
     private Binding(Schema schema, Zone zone, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
@@ -61,8 +64,17 @@ public final class Binding {
     }
 
     /** From here on the clock may be used, as it may not in a table's definition. */
-    public void enterView(String name) {
+    public void enterView(String name, Subqueries way) {
         view = Optional.of(name);
+        subqueries = way;
+    }
+
+    Subqueries subqueries() {
+        return subqueries;
+    }
+
+    RelationBuilder buildOn(Relation start) {
+        return new RelationBuilder(start, subqueries == Subqueries.GUARDED);
     }
 
     Expression time(int offset, String function) {

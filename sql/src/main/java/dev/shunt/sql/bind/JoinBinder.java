@@ -10,7 +10,6 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.decorrelate.LateralInputs;
-import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.decorrelate.Subquery;
 import dev.shunt.sql.syntax.From;
@@ -188,7 +187,7 @@ final class JoinBinder {
                 && (kind() == JoinKind.INNER || condition.equals(Expression.TRUE))) {
             return Relations.filter(expanded(count, columns, lateral), List.of(condition));
         }
-        var rows = new RelationBuilder(LateralInputs.marked(first));
+        var rows = environment.binding().buildOn(LateralInputs.marked(first));
         new Subquery(rows, second, lateral).joinLaterally(kind(), condition);
         return rows.relation();
     }

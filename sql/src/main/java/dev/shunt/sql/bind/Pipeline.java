@@ -56,7 +56,7 @@ public final class Pipeline {
     Pipeline(SelectScope block, Relation start, int firstColumn) {
         this.block = block;
         this.firstColumn = firstColumn;
-        this.rows = new RelationBuilder(start);
+        this.rows = block.binding().buildOn(start);
     }
 
     public Relation relation() {
@@ -65,7 +65,7 @@ public final class Pipeline {
 
     /** Before anything else is stacked: lets what needs an order, and has none, take that of the block's source. */
     void inheritOrder(OrderedRows source) {
-        rows = new RelationBuilder(source.rows());
+        rows = block.binding().buildOn(source.rows());
         inheritedOrder = source.keys();
     }
 
@@ -106,11 +106,11 @@ public final class Pipeline {
                     .toList();
             var grouped = new Relation.Aggregate(relation(), groupKeys, calls);
             parts.add(set.equals(keys) && flags.isEmpty() ? grouped : withAllKeys(grouped, keys, set, flags));
-            rows = new RelationBuilder(input);
+            rows = block.binding().buildOn(input);
             computed.clear();
             computed.putAll(known);
         }
-        rows = new RelationBuilder(Relations.unionAll(parts));
+        rows = block.binding().buildOn(Relations.unionAll(parts));
         inheritedOrder = List.of();
         computed.clear();
         List<Expression> outputs = Lists.concatenate(

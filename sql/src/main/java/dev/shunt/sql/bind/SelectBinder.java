@@ -52,7 +52,12 @@ final class SelectBinder {
 
         // Only a subquery can be correlated. Any other query's LIMIT meets its rows in their sequence.
         boolean cutsWithoutOrder = nested && page.keepsOrder() && page.cuts() && order.isEmpty();
-        if (cutsWithoutOrder || block.deferred().stream().anyMatch(Deferred::lacksOrder)) {
+        // A subquery's value is joined to the rows, which would hide their order from a reader of this query.
+        boolean handsOn = order.isEmpty()
+                && !block.deferred().isEmpty()
+                && block.deferred().stream().allMatch(Deferred.Nested.class::isInstance);
+        if ((cutsWithoutOrder || handsOn || block.deferred().stream().anyMatch(Deferred::lacksOrder))
+                && block.binding().subqueries() != Subqueries.UNORDERED) {
             block.source().ordered().ifPresent(pipeline::inheritOrder);
         }
         pipeline.keep(where);

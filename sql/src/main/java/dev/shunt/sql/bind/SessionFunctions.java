@@ -20,6 +20,11 @@ final class SessionFunctions {
             return Optional.empty();
         }
         int offset = call.offset();
+        if (call.name().equals("current_setting")
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof Expr.Text name) {
+            binding.schema().requireSetting(name.value());
+        }
         return Optional.ofNullable(
                 switch (call.name() + "/" + call.arguments().size()) {
                     case "current_database/0", "current_catalog/0" -> text(offset, "shunt");

@@ -13,13 +13,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The outer references of one subquery, and their values as expressions over the enclosing rows. */
-record Correlation(List<Parameter> references, List<Expression> values, Relation enclosing) {
+record Correlation(List<Parameter> references, List<Expression> values, Relation enclosing, boolean guardsSubqueries) {
     static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
                 .toList();
         List<Expression> values = references.stream().map(meanings::get).toList();
-        return new Correlation(references, values, enclosing.enoughFor(values));
+        return new Correlation(references, values, enclosing.enoughFor(values), enclosing.guardsSubqueries());
     }
 
     boolean isUsedBy(Relation relation) {

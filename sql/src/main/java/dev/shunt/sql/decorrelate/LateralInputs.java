@@ -1,6 +1,5 @@
 package dev.shunt.sql.decorrelate;
 
-import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
@@ -27,7 +26,7 @@ public final class LateralInputs {
 
     /** Has at least the rows that pass the conditions, which must still be applied. */
     public static Relation narrowed(Relation from, List<Expression> conditions) {
-        if (!hasMark(from)) {
+        if (!canBeNarrowed(from)) {
             return from;
         }
         Relation result = from;
@@ -50,7 +49,10 @@ public final class LateralInputs {
             return over(filter, narrowed(filter.input(), condition));
         }
         if (relation instanceof Relation.Expand expand && readsOnly(condition, expand.input())) {
-            return over(expand, narrowed(expand.input(), condition));
+            Relation input = narrowed(expand.input(), condition);
+            // The planner moves the other conditions. It cannot take one back if that makes a store need the time.
+            boolean guards = Clock.isIn(condition) && canFail(expand);
+            return over(expand, guards ? new Relation.Filter(input, condition) : input);
         }
         return relation instanceof Relation.Join join && join.kind() != JoinKind.FULL
                 ? narrowed(join, condition)
@@ -81,15 +83,13 @@ public final class LateralInputs {
         return over(join, left, replaced(join.right(), join.left(), left));
     }
 
-    /** One that can fail stays behind the join, unless it may be all that averts a product. No store may depend on the time. */
+    /** One that can fail stays behind the join, unless it may be all that averts a product. */
     private static boolean mayComeFirst(Expression condition, Relation input) {
         boolean joins = condition instanceof Expression.Call call
                 && call.function() == Function.EQUAL
                 && call.arguments().stream()
                         .noneMatch(side -> Expressions.columns(side).isEmpty());
-        return !Clock.isIn(condition)
-                && !ClockTables.isNeededBy(input)
-                && (joins || !Relations.canFailOver(input, condition));
+        return joins || !Relations.canFailOver(input, condition);
     }
 
     private static Relation replaced(Relation within, Relation old, Relation replacement) {
@@ -111,14 +111,19 @@ public final class LateralInputs {
         return result;
     }
 
+    private static boolean canFail(Relation.Expand expand) {
+        return Relations.canFailOver(expand.input(), expand.count());
+    }
+
     private static boolean isMark(Relation relation) {
         return relation instanceof Relation.Filter filter && filter.condition().equals(Expression.TRUE);
     }
 
-    private static boolean hasMark(Relation relation) {
+    private static boolean canBeNarrowed(Relation relation) {
         return isMark(relation)
+                || (relation instanceof Relation.Expand expand && canFail(expand))
                 || (!(relation instanceof Relation.Aggregate)
-                        && relation.inputs().stream().anyMatch(LateralInputs::hasMark));
+                        && relation.inputs().stream().anyMatch(LateralInputs::canBeNarrowed));
     }
 
     private static boolean readsOnly(Expression condition, Relation leading) {

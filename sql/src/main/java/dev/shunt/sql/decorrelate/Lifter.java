@@ -5,7 +5,6 @@ import static dev.shunt.sql.decorrelate.Relations.width;
 import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
-import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
@@ -246,12 +245,9 @@ final class Lifter {
                 expression -> correlation.overDomainAt(count, expression));
     }
 
-    /**
-     * What can fail with "more than one row" must meet only the rows that some outer value asks for. But a view stores those
-     * values, which it cannot if they change every second.
-     */
+    /** What can fail with "more than one row" must meet only the rows that some outer value asks for. */
     private boolean needsDomain(Expression expression) {
-        return takesOneRow(expression) && !ClockTables.isNeededBy(correlation.enclosing());
+        return correlation.guardsSubqueries() && takesOneRow(expression);
     }
 
     private static boolean takesOneRow(Expression expression) {

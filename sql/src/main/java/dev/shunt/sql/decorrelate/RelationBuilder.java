@@ -15,13 +15,20 @@ import java.util.stream.IntStream;
 
 /** A relation being built. Columns are only ever added at its end, so expressions over it stay valid as it grows. */
 public final class RelationBuilder {
+    private final boolean guardsSubqueries;
     private Relation current;
 
     /** The same rows as {@link #current}, before the latest columns were added. */
     private Relation narrow;
 
-    public RelationBuilder(Relation start) {
+    /** @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view */
+    public RelationBuilder(Relation start, boolean guardsSubqueries) {
+        this.guardsSubqueries = guardsSubqueries;
         replace(start);
+    }
+
+    boolean guardsSubqueries() {
+        return guardsSubqueries;
     }
 
     public Relation relation() {
@@ -38,7 +45,7 @@ public final class RelationBuilder {
 
     /** As {@link #keep}, and the LATERAL subqueries so far are computed only for rows that pass. */
     public void keepEarly(List<Expression> conditions) {
-        replace(Relations.filter(LateralInputs.narrowed(current, conditions), conditions));
+        replace(Relations.filter(guardsSubqueries ? LateralInputs.narrowed(current, conditions) : current, conditions));
     }
 
     public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {

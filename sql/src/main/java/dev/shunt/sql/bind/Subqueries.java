@@ -1,0 +1,14 @@
+package dev.shunt.sql.bind;
+
+/**
+ * How closely a query's subqueries follow PostgreSQL where SQL leaves it open. Each way needs less state than the one before,
+ * which is what counts in a view whose state would otherwise change every second.
+ */
+public enum Subqueries {
+    /** They are computed only for the outer rows that use them, and hand on their order. */
+    GUARDED,
+    /** They may be computed, and fail, for rows that nothing uses. */
+    UNGUARDED,
+    /** And their ORDER BY counts only for their own LIMIT. */
+    UNORDERED
+}
