@@ -32,7 +32,8 @@ Keeping the joint entry would have mended the first three at once, but Ratis has
 | 5, 1 | 11 | 0 | 26 |
 
 So moving one at a time was not enough by itself. With more than three nodes, several old disks at once lose entries under the former rule and the new; that was never promised.
-The model assumes that a leader hears of a follower's crash before that follower is back, and that each node knows all members.
+The model assumes that a leader of more than three voters drops a crashed follower's acknowledgements before that is back, and that each node knows all members.
+[Both are seen to](bug-acknowledgement-outlives-a-restart.md).
 
 **Tests.** `ChangeOfVotersTest`, on Ratis; `FloorSimulationTest`, `FloorTest` and `VoterKeeperTest`. In the cluster's simulation a move takes time, and elections fall into it.
 

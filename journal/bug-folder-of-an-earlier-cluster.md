@@ -21,3 +21,7 @@ founded refuses nodes of `40f579d`. An empty node joins up to 2 s later while ot
 
 **What it cannot do.** Clusters that an earlier release founded have no name, and keep none, since an old disk of such a cluster must still be let in.
 They are told from every cluster founded since, but not from each other.
+
+**What the fix broke.** An empty node learned the name only from the nodes that it called. If all in its `--peers` had been replaced, it waited for ever, and after a power
+cut so did the cluster. A caller now tells its founding to a node that has none. A founder takes no notice of callers that it was not told of.
+Tests: `NettyTransportTest.anEmptyNodeHears…` and `FoundingDiscoveryTest.norNodesThatWereAddedToIt`.

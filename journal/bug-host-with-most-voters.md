@@ -10,3 +10,7 @@ two sets of voters. `ClusterShape.voterCount` is three where five cannot be plac
 **Test.** `VoterKeeperTest`.
 
 **Cost.** Such a cluster outlives the loss of one voter at a time, and not of two. With `a,b,c,a` and `c` dead, two voters are left, and both are needed.
+
+**What the fix broke.** An earlier release could found `a,a,a,b,c` with the nodes of `a` alone. If the other two first started with this one, they were a majority of *its* first voters, and founded a
+second cluster. Where the two releases differ, founding now takes all three first voters, and a late founder of an earlier release's cluster starts as an empty node.
+Test: `FoundingDiscoveryTest.twoLateFoundersOfFive…`.

@@ -15,5 +15,7 @@ Two wrong vouches from the same disks rely on the clock not having gone back bet
 
 **Test.** `WrongVouchIT`, `VouchTest`, and `ReplicationTest.aReplicaOfAHistoryThatWasGivenUpIsReplaced`.
 
-**Cost.** After any vouch, `status` shows a term and a generation of thirteen digits. The new step needs feature level 2. At level 1 only the terms jump, and the
-generations do when the upgrade is finished.
+**Cost.** After any vouch, `status` shows a term and a generation of thirteen digits. The new step needs feature level 2. A vouch [raises the level](bug-wrong-vouch-at-level-1.md) if it can.
+
+**A log of the lost history.** A missing node that returned with a snapshot beyond the new log refused the leader for ever. It now sees that an entry from after the vouch comes
+no later than one that it has committed, moves its log to `damaged`, and starts again. Test: `DivergentLogsTest.aNodeThatReturnsWithTheHistory…`.

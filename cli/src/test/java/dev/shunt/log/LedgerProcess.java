@@ -38,15 +38,8 @@ final class LedgerProcess {
         var voters = new TreeSet<>(peers.stream().map(Peer::id).toList());
         var transport = new NettyTransport(self, peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
         var ledger = new Ledger();
-        var log = new RatisLog(
-                Path.of(arguments[1]),
-                transport,
-                peers,
-                voters,
-                Boolean.parseBoolean(arguments[2]),
-                ledger,
-                BUDGET_BYTES);
-        log.start();
+        var log = new RatisLog(Path.of(arguments[1]), transport, peers, voters, ledger, BUDGET_BYTES);
+        log.start(Boolean.parseBoolean(arguments[2]));
         transport.start();
         Thread.ofPlatform().daemon().start(() -> write(log, ledger));
 

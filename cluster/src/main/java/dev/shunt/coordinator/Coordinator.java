@@ -201,7 +201,9 @@ final class Coordinator {
         retention.review();
         layouts.review();
         monitor.review();
-        generations.review(reads.isWaitingForWrites());
+        if (!upgrades.holdsGenerationsBack()) {
+            generations.review(reads.isWaitingForWrites());
+        }
         writes.review();
         loads.review();
         reads.review();

@@ -77,7 +77,7 @@ final class Outages {
                         .formatted(missing);
             case TOO_FEW_WITNESSES ->
                 stalemate.missing().isEmpty()
-                        ? "Waiting for shunt vouch, as too many of the log's voters have empty or damaged disks."
+                        ? "Waiting for shunt vouch, as too many of the log's voters have empty or damaged disks, or lack entries that another node has."
                         : ("Waiting for %s. A node that has restarted cannot otherwise tell whether its disk is an old copy."
                                         + " If that is gone for good, see shunt vouch.")
                                 .formatted(missing);

@@ -136,11 +136,11 @@ final class Member {
         }
         voterSet = Floor.newestVoterSet(own.get(), survey.reports());
         if (!trusted && (voterSet.all().equals(Set.of(self)) ? isSurelySoleVoter() : survey.hasTried(voterSet.all()))) {
-            Floor.of(self, own.get(), survey.reports(), members).ifPresent(this::lowerFloorTo);
+            learnFloor(own.get(), survey.reports());
             // Any witnesses that suffice give a true floor, and a dead one may have had an entry that no other has.
             Map<NodeId, LogReport> living = survey.reportsOfTheLiving();
             if (Floor.newestVoterSet(own.get(), living).all().size() > 1) {
-                Floor.of(self, own.get(), living, members).ifPresent(this::lowerFloorTo);
+                learnFloor(own.get(), living);
             }
         }
         boolean wanted = voterSet.includes(self) || calledByLeader();
@@ -152,6 +152,9 @@ final class Member {
                 // Ratis would only wait for a leader, and meanwhile refuse to vote.
                 if (calledByLeader() || (own.get().voterSet().isFirmlyHeldBy(self) && !remembersOnlyAPair(own.get()))) {
                     open();
+                } else if (isNewAndAloneCanWin(own.get())) {
+                    open();
+                    voter.orElseThrow().takePart();
                 }
             } else if (!voter.get().votes() && !calledByLeader()) {
                 rest();
@@ -172,6 +175,12 @@ final class Member {
                     "An operator has vouched that no entry after {} and no vote after term {} counts",
                     given.position(),
                     given.term());
+            // A floor that it had already would keep the term from rising.
+            rest();
+            if (resting.orElseThrow().term() < given.term()) {
+                disk.castVote(given.term(), RatisNames.id(self).toString());
+                rest();
+            }
             lowerFloorTo(given);
             review();
         }
@@ -227,12 +236,19 @@ final class Member {
     }
 
     LogMessages.Appended follow(byte[] request) throws IOException {
-        return voterForLeader().follow(request);
+        RaftVoter open = voterForLeader();
+        LogMessages.Appended answer = open.follow(request);
+        if (open.hasCommittedAnotherHistory(request, answer)) {
+            giveUpHistory();
+        }
+        return answer;
     }
 
     /** As Raft says, a snapshot replaces the whole log unless that has the snapshot's last entry. */
     boolean receive(LogMessages.SnapshotPiece piece) throws IOException {
-        if (voterForLeader().holds(piece.last())) {
+        if (voterForLeader().hasCommittedAnotherHistory(piece.last())) {
+            giveUpHistory();
+        } else if (voterForLeader().holds(piece.last())) {
             return true;
         }
         disk.snapshots().receive(piece.offset(), piece.bytes());
@@ -258,9 +274,37 @@ final class Member {
         }
     }
 
+    /** Ratis cannot take back what it has committed, and would refuse this leader for ever. */
+    private void giveUpHistory() throws IOException {
+        LOG.warn("This node's log has committed entries that a vouch gave up, so it starts again with an empty one");
+        orDie(() -> {
+            close();
+            disk.condemn();
+            rest();
+        });
+        throw new IOException(self + " has given up its log");
+    }
+
     /** Ratis votes only for a node that its own log names, and the third may be the only one that can win. */
     private boolean remembersOnlyAPair(LogReport own) {
         return !trusted && own.voterSet().isPair() && !voterSet.equals(own.voterSet());
+    }
+
+    private void learnFloor(LogReport own, Map<NodeId, LogReport> reports) {
+        if (survey.areConclusive(reports, Floor.newestVoterSet(own, reports).all())) {
+            Floor.of(self, own, reports, members).ifPresent(this::lowerFloorTo);
+        }
+    }
+
+    /** A leader sends the entry that adds a voter before it has flushed it, so only that voter may have it after a crash. */
+    private boolean isNewAndAloneCanWin(LogReport own) {
+        return trusted
+                && own.voterSet().current().contains(self)
+                && !own.voterSet().isFirmlyHeldBy(self)
+                && !survey.foundLeader()
+                && survey.reportsOfTheLiving().entrySet().stream()
+                        .noneMatch(other -> own.voterSet().isFirmlyHeldBy(other.getKey())
+                                && other.getValue().last().reaches(own.last()));
     }
 
     private void lowerFloorTo(Floor next) {

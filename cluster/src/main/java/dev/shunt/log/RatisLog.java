@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +46,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final int EXIT_STATUS = 70;
 
     private final Transport transport;
-    private final boolean firstStart;
     private final Member member;
+    private final Survey survey;
     private final Set<NodeId> named;
     private final Set<NodeId> peers = ConcurrentHashMap.newKeySet();
     private final Set<NodeId> expected = ConcurrentHashMap.newKeySet();
@@ -62,21 +63,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /**
      * @param peers those on the command line, which an old copy of the disk cannot make this node forget
      * @param firstVoters the voters at the cluster's first start, the same ever after
-     * @param firstStart lets one of those voters begin an empty log; must never be true for a disk that was wiped
      */
     public RatisLog(
             Path folder,
             Transport transport,
             List<Peer> peers,
             SortedSet<NodeId> firstVoters,
-            boolean firstStart,
             LogApplier applier,
             long memoryBudgetBytes) {
         this.transport = transport;
-        this.firstStart = firstStart;
         named = peers.stream().map(Peer::id).collect(Collectors.toUnmodifiableSet());
         named.forEach(this::expect);
-        var survey = new Survey(transport, this.peers, expected, this::executeAndReview);
+        survey = new Survey(transport, this.peers, expected, this::executeAndReview);
         member = new Member(
                 transport,
                 new LogDisk(folder),
@@ -87,8 +85,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 this::fail);
     }
 
-    /** Returns at once. The applier hears when this node is elected. */
-    public void start() {
+    /**
+     * Returns at once. The applier hears when this node is elected.
+     *
+     * @param firstStart lets one of the first voters begin an empty log; must never be true for a disk that was wiped
+     */
+    public void start(boolean firstStart) {
         thread.execute(() -> orFail(() -> member.start(firstStart)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
         serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
@@ -112,6 +114,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** The nodes that can be voters. Until this is called, they are taken to be the first voters. */
     public void setMembers(Collection<NodeId> members) {
         member.setMembers(Set.copyOf(members));
+    }
+
+    /**
+     * To be called before {@link #start}. An old disk has an old list of the members, so no node is a witness until this one
+     * has asked it for its list. The future completes once {@link #setMembers} has heard of a newer one.
+     */
+    public void learnMembersThrough(Function<NodeId, CompletableFuture<?>> exchange) {
+        survey.introduceBy(exchange);
     }
 
     /** A node that has been drained will never answer. */

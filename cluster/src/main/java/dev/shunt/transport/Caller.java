@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The answering end of a connection that a peer opened. The peer sends a {@link Hello}, and is told this node's {@link
- * Founding}. If it admits that, it sends its own. An earlier release does not, and so counts as unnamed.
+ * Founding}. Unless that is another cluster's, it sends its own. An earlier release does not, and so counts as unnamed.
  */
 final class Caller implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
@@ -56,8 +56,10 @@ final class Caller implements Connection.Listener {
             greet(connection, message);
         } else if (message.kind() == Message.Kind.HELLO) {
             theirs = Founding.parse(new String(message.body(), UTF_8));
+            founding.heard(peer.get(), theirs);
             announceIfAdmitted();
         } else if (!founding.own().admits(theirs)) {
+            founding.heard(peer.get(), theirs);
             // Also when this node has learned its founding since the greeting. The peer will dial again.
             connection.close();
         } else if (message.kind() == Message.Kind.ONE_WAY) {

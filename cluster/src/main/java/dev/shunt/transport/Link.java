@@ -254,7 +254,11 @@ final class Link implements Connection.Listener {
                     + " Start that node with an empty folder");
         } else {
             // One of the two is still finding out. Calls wait, as they do for a peer that is starting.
-            hangUp();
+            // The peer is told all the same, as the nodes that it knows of may all have been replaced.
+            Connection told = connection;
+            var written = new CompletableFuture<Void>();
+            told.write(Message.greeting(own), written);
+            var _ = written.whenCompleteAsync((_, _) -> hangUp(told), loop);
         }
     }
 
@@ -276,6 +280,12 @@ final class Link implements Connection.Listener {
         }
         hangUp();
         failAll(new TransportException(text));
+    }
+
+    private void hangUp(Connection which) {
+        if (which == connection) {
+            hangUp();
+        }
     }
 
     private void hangUp() {

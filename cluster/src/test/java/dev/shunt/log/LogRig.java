@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -43,8 +44,12 @@ final class LogRig implements AutoCloseable {
     private final Map<Integer, Long> acknowledged = new TreeMap<>();
     private long nextNumber;
     volatile boolean losesMovesOfVoters;
+    /** What nodes are told as they start. */
+    Optional<SortedSet<NodeId>> members = Optional.empty();
+    /** What they are told by any other node that they meet. */
+    Optional<SortedSet<NodeId>> membersKnownToOthers = Optional.empty();
 
-    private record Running(NettyTransport transport, RatisLog log, Ledger ledger) {}
+    private record Running(NettyTransport transport, RatisLog log, Ledger ledger, HeldAppends appends) {}
 
     /** Starts a new cluster, whose voters are the first nodes. */
     LogRig(Path folder, int nodes, int voters) {
@@ -95,17 +100,20 @@ final class LogRig implements AutoCloseable {
     private void start(int node, boolean firstStart, List<Peer> named) {
         var transport = new NettyTransport(new NodeId(node), peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
         var ledger = new Ledger();
+        var appends = new HeldAppends(transport, new ConcurrentHashMap<>());
         var log = new RatisLog(
                 diskOf(node),
-                new HeldVoterSet(transport, () -> losesMovesOfVoters),
+                new HeldVoterSet(appends, () -> losesMovesOfVoters),
                 named,
                 firstVoters,
-                firstStart,
                 ledger,
                 BUDGET_BYTES);
         log.insteadOfHalting(halts::add);
-        running.put(node, new Running(transport, log, ledger));
-        log.start();
+        members.ifPresent(log::setMembers);
+        membersKnownToOthers.ifPresent(
+                known -> log.learnMembersThrough(_ -> CompletableFuture.runAsync(() -> log.setMembers(known))));
+        running.put(node, new Running(transport, log, ledger, appends));
+        log.start(firstStart);
         transport.start();
     }
 
@@ -113,6 +121,14 @@ final class LogRig implements AutoCloseable {
         List<Running> stopped = IntStream.of(nodes).mapToObj(running::remove).toList();
         stopped.forEach(node -> node.transport().close());
         stopped.parallelStream().forEach(node -> node.log().close());
+    }
+
+    /** Returns once the leader has had the answers to all its earlier appends. The next waits until the result is completed. */
+    CompletableFuture<Void> holdAppends(int leader, int follower) {
+        var gate = new CompletableFuture<Void>();
+        running.get(leader).appends().gates().put(new NodeId(follower), gate);
+        eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+        return gate;
     }
 
     /** Waits until there is exactly one. */

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -88,6 +89,27 @@ class TornLogTest {
         Files.write(segments.resolve("log_inprogress_0"), bytes);
 
         assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void aFlippedBitInTheLastEntryIsNotTakenForATornAppend() throws IOException {
+        byte[] whole = segment(0, 5);
+        whole[whole.length - SECTOR] ^= 1;
+        Files.write(segments.resolve("log_inprogress_0"), Arrays.copyOf(whole, whole.length + 4096));
+
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void anAppendMayEndAtAnyByte() throws IOException {
+        byte[] whole = segment(0, 5);
+        for (int end : List.of(segment(0, 4).length + 1, segment(0, 4).length + 2, whole.length - 1)) {
+            for (int length : List.of(end, whole.length + 4096)) {
+                Files.write(segments.resolve("log_inprogress_0"), Arrays.copyOf(Arrays.copyOf(whole, end), length));
+
+                assertRepairedUpTo(4, true);
+            }
+        }
     }
 
     @Test

@@ -48,6 +48,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withHeavyWrites);
     }
 
+    @Test
+    void everyPromiseHoldsAtTheFirstFeatureLevel() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::atFirstFeatureLevel);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

@@ -54,6 +54,13 @@ final class RandomRun {
         return world;
     }
 
+    /** As before an upgrade is finished. */
+    static World atFirstFeatureLevel(long seed) {
+        var world = new World(seed);
+        new RandomRun(world, Setup.draw(world).atFirstFeatureLevel(), seed % 2 == 0, seed % 3 == 0, seed % 5 < 2).run();
+        return world;
+    }
+
     /** Half the writes travel as files. */
     static World withLoads(long seed) {
         var world = new World(seed);

@@ -100,4 +100,10 @@ record Setup(
                 shards);
         return new ClusterShape(founded.name(), shards, nodes, 0, Format.featureLevel(), founded.places());
     }
+
+    /** As an earlier release founded it. */
+    Setup atFirstFeatureLevel() {
+        var founded = new ClusterShape(shape.peers(), shape.shardCount());
+        return new Setup(founded, limits, hardware, slowestTask, longestThought, orders, encoding);
+    }
 }

@@ -202,7 +202,8 @@ final class Storm {
 
     /**
      * Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way. Nor does a
-     * load count on it, once those that were open have ended and the files of the committed have two whole copies again.
+     * load count on it, once those that were open have ended and the files of those that were committed have two whole copies again.
+     * A later load gets no such care.
      */
     private boolean takeLoss() {
         Ledger ledger = cluster.log.witness();
@@ -210,7 +211,9 @@ final class Storm {
         if (cluster.shape().nodes(MembershipState.MEMBER).size() == 1
                 || state.checkpoint().id().generation() <= generationOfLastLoss
                 || ledger.openLoads().stream().anyMatch(load -> load <= newestLoadAtLastLoss)
-                || !ledger.files().stream().allMatch(this::isDurable)) {
+                || !ledger.files().stream()
+                        .filter(file -> file.name().load() <= newestLoadAtLastLoss)
+                        .allMatch(this::isDurable)) {
             return false;
         }
         world.count("disk: lost data");

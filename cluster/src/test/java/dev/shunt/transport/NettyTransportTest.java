@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NettyTransportTest {
@@ -236,6 +238,28 @@ class NettyTransportTest {
 
     private NettyTransport start(NodeId node, UUID cluster) {
         return start(new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, cluster));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "known a b"})
+    void anEmptyNodeHearsTheFoundingOfOneThatItDoesNotKnow(String name) {
+        var learned = new CompletableFuture<Founding>();
+        FoundingSource empty = new FoundingSource() {
+            @Override
+            public Founding own() {
+                return learned.getNow(Founding.UNKNOWN);
+            }
+
+            @Override
+            public void heard(NodeId peer, Founding theirs) {
+                learned.complete(theirs);
+            }
+        };
+        start(new NettyTransport(A, peers.subList(0, 1), Switchboard.BIND_ADDRESS, CLUSTER, empty, Optional.empty()));
+        NettyTransport b = start(B, () -> Founding.parse(name));
+
+        assertThat(learned).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Founding.parse(name));
+        eventually(() -> assertThat(b.call(A, WHO, null)).succeedsWithin(Duration.ofSeconds(30)));
     }
 
     private NettyTransport start(NodeId node, FoundingSource founding) {

@@ -64,6 +64,11 @@ final class Directory {
         return removed;
     }
 
+    /** Completes once this node knows what the other does. Any thread may call it. */
+    CompletableFuture<?> learnFrom(NodeId node) {
+        return transport.call(node, ToWorker.SHAPE, settings.founding()).thenAcceptAsync(this::learn, loop);
+    }
+
     private ClusterShape learn(ClusterShape offered) {
         if (offered.version() > known.version()) {
             known = offered;

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -28,6 +29,7 @@ final class FoundingDiscovery implements FoundingSource {
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
     private volatile Founding own;
+    private final CompletableFuture<Founding> known = new CompletableFuture<>();
 
     /** {@code save} must have flushed when it returns. It is called at most twice. */
     FoundingDiscovery(NodeSettings settings, Founding saved, Supplier<Duration> clock, Consumer<Founding> save) {
@@ -49,11 +51,26 @@ final class FoundingDiscovery implements FoundingSource {
 
     @Override
     public synchronized void heard(NodeId peer, Founding theirs) {
+        if (settings.firstStart()
+                && settings.peers().stream().noneMatch(named -> named.id().equals(peer))) {
+            // Nodes that were added to the earlier cluster may still be running, and calling.
+            return;
+        }
         heard.put(peer, theirs);
         if (theirs instanceof Founding.Known && endOfGrace.isEmpty()) {
             endOfGrace = Optional.of(clock.get().plus(GRACE));
         }
         review();
+    }
+
+    /**
+     * Whether this node may begin an empty log. Not if an earlier release founded the cluster with other first voters, as
+     * those that are late could be a majority of the ones that this release would choose.
+     */
+    CompletableFuture<Boolean> mayBeginLog() {
+        return settings.firstStart() && settings.founding().hadMoreFirstVoters()
+                ? known.thenApply(founding -> !founding.equals(Founding.UNNAMED))
+                : CompletableFuture.completedFuture(settings.firstStart());
     }
 
     private void review() {
@@ -68,6 +85,9 @@ final class FoundingDiscovery implements FoundingSource {
             case Founding.Unknown _ -> settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
         };
         settled.ifPresent(this::become);
+        if (own instanceof Founding.Known) {
+            known.complete(own);
+        }
     }
 
     private Optional<Founding.Known> foundWith(String token) {
@@ -77,7 +97,9 @@ final class FoundingDiscovery implements FoundingSource {
                 tokens.add(proposed.token());
             }
         }
-        return tokens.size() > firstVoters.size() / 2 ? Optional.of(new Founding.Known(tokens)) : Optional.empty();
+        // The three nodes that two would leave out may have founded it under an earlier release.
+        int needed = settings.founding().hadMoreFirstVoters() ? firstVoters.size() : firstVoters.size() / 2 + 1;
+        return tokens.size() >= needed ? Optional.of(new Founding.Known(tokens)) : Optional.empty();
     }
 
     /** A founder never goes by a minority: that may be the earlier cluster's, while the other founders are yet to start. */

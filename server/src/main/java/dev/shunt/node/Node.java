@@ -29,7 +29,6 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
-import dev.shunt.transport.FoundingSource;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
@@ -98,12 +97,13 @@ public final class Node {
                         () -> new DiskSpillFile(folder.path()))
                 .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
                         .leaving(trail));
+        FoundingDiscovery discovery = discover(settings, folder, founding);
         var transport = new NettyTransport(
                 settings.self(),
                 settings.peers(),
                 settings.listenAddress(),
                 settings.clusterId(),
-                discover(settings, folder, founding),
+                discovery,
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
@@ -140,7 +140,6 @@ public final class Node {
                 transport,
                 settings.peers(),
                 shape.firstVoters(),
-                settings.firstStart(),
                 coordinator.ledger(),
                 memory.logBytes());
         coordinator.attach(
@@ -154,17 +153,18 @@ public final class Node {
                         coordinator.ledger()::sourceOffsets,
                         () -> coordinator.ledger().state().catalogOfTheClock()));
 
-        CompletableFuture<Void> removed = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
-                    connect(known, transport, log);
-                    newestShape.set(known);
-                })
-                .start();
+        var directory = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
+            connect(known, transport, log);
+            newestShape.set(known);
+        });
+        log.learnMembersThrough(directory::learnFrom);
+        CompletableFuture<Void> removed = directory.start();
         if (removed.isDone()) {
             return removed;
         }
         var users = new SavedUsers(gateway, transport, newestShape::get, folder, new ThreadLoop("users"));
         transport.start();
-        log.start();
+        var _ = discovery.mayBeginLog().thenAccept(log::start);
         users.start();
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
@@ -179,7 +179,7 @@ public final class Node {
         return removed;
     }
 
-    private static FoundingSource discover(NodeSettings settings, NodeFolder folder, Founding saved) {
+    private static FoundingDiscovery discover(NodeSettings settings, NodeFolder folder, Founding saved) {
         var identity = new FolderIdentity(folder, settings);
         return new FoundingDiscovery(settings, saved, () -> Duration.ofNanos(System.nanoTime()), founding -> {
             try {

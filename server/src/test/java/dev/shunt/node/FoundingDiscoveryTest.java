@@ -42,6 +42,14 @@ class FoundingDiscoveryTest {
     }
 
     @Test
+    void norNodesThatWereAddedToIt() {
+        FoundingDiscovery founder = start(0, true);
+        hearForLong(founder, 3, EARLIER);
+        hearForLong(founder, 4, EARLIER);
+        assertThat(founder.own()).isInstanceOf(Founding.Proposed.class);
+    }
+
+    @Test
     void aLateFounderJoinsTheOthers() {
         FoundingDiscovery founder = start(0, true);
         founder.heard(new NodeId(1), CURRENT);
@@ -68,6 +76,29 @@ class FoundingDiscoveryTest {
         assertThat(empty.own()).isEqualTo(CURRENT);
     }
 
+    /** An earlier release gave all five a vote, and this one gives it to nodes 0, 3 and 4. */
+    @Test
+    void twoLateFoundersOfFiveDoNotFoundASecondCluster() {
+        FoundingDiscovery late = start("aaabc", 3, true);
+        late.heard(new NodeId(4), start("aaabc", 4, true).own());
+        assertThat(late.own()).isInstanceOf(Founding.Proposed.class);
+        assertThat(late.mayBeginLog()).isNotDone();
+
+        for (int node = 0; node < 3; node++) {
+            late.heard(new NodeId(node), Founding.UNNAMED);
+        }
+        assertThat(late.own()).isEqualTo(Founding.UNNAMED);
+        assertThat(late.mayBeginLog()).isCompletedWithValue(false);
+    }
+
+    @Test
+    void theThreeFirstVotersOfFiveNodesFoundTogether() {
+        FoundingDiscovery founder = start("aaabc", 3, true);
+        founder.heard(new NodeId(4), start("aaabc", 4, true).own());
+        founder.heard(new NodeId(0), start("aaabc", 0, true).own());
+        assertThat(founder.mayBeginLog()).isCompletedWithValue(true);
+    }
+
     private void hearForLong(FoundingDiscovery node, int peer, Founding theirs) {
         node.heard(new NodeId(peer), theirs);
         now = now.plus(FoundingDiscovery.GRACE);
@@ -75,7 +106,11 @@ class FoundingDiscoveryTest {
     }
 
     private FoundingDiscovery start(int node, boolean firstStart) {
-        ClusterShape shape = Shapes.onHosts("abc");
+        return start("abc", node, firstStart);
+    }
+
+    private FoundingDiscovery start(String hosts, int node, boolean firstStart) {
+        ClusterShape shape = Shapes.onHosts(hosts);
         var settings = new NodeSettings(
                 Path.of("unused"),
                 new NodeId(node),

@@ -7,6 +7,7 @@ import dev.shunt.admin.Problem;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
@@ -15,22 +16,26 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Raises the cluster's feature level to the highest that every node supports. That shuts older releases out, so it waits
- * for a person to ask, unless the cluster is new.
+ * for a person to ask, unless the cluster is new, or has been vouched for.
  */
 public final class Upgrades {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
+
+    private static final int LEVEL_THAT_SKIPS_GENERATIONS = 2;
 
     private final LeaderTerm term;
     private final Roster roster;
     private final SemanticsKeeper semantics;
     private boolean raising;
     private boolean heldBack;
+    private boolean survivorIsTooOld;
 
     public Upgrades(LeaderTerm term, Roster roster, SemanticsKeeper semantics) {
         this.term = term;
@@ -39,14 +44,24 @@ public final class Upgrades {
     }
 
     public void review() {
-        if (!raising && isNewAndBehind() && roster.isSettled()) {
+        if (!raising && (isNewAndBehind() || holdsGenerationsBack()) && roster.isSettled()) {
             raising = true;
             ClusterShape shape = term.shape();
             var _ = Futures.all(
                             roster.reports().keySet().stream().map(this::ask).toList())
-                    .thenComposeAsync(nodes -> raiseUnasked(shape, nodes), term.loop())
+                    .thenComposeAsync(
+                            nodes ->
+                                    holdsGenerationsBack() ? raiseAfterVouch(shape, nodes) : raiseUnasked(shape, nodes),
+                            term.loop())
                     .whenComplete((_, _) -> term.loop().schedule(LeaderTerm.TICK, () -> raising = false));
         }
+    }
+
+    /** After a vouch, a generation at the first level may have the number of one in a history that was given up. */
+    public boolean holdsGenerationsBack() {
+        return !survivorIsTooOld
+                && term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
+                && term.shape().featureLevel() < LEVEL_THAT_SKIPS_GENERATIONS;
     }
 
     /** Completes once a migration may begin. A new cluster's first would leave it at the level that it then has. */
@@ -78,6 +93,22 @@ public final class Upgrades {
                                 < shape.nodes(MembershipState.MEMBER).size()
                 ? CompletableFuture.completedFuture(null)
                 : Membership.record(term, shape.atFeatureLevel(Format.featureLevel()));
+    }
+
+    /** Nor are the nodes that a vouch found missing. */
+    private CompletableFuture<Void> raiseAfterVouch(ClusterShape shape, List<NodeLevel> nodes) {
+        survivorIsTooOld = nodes.stream()
+                .flatMap(node -> node.supports().stream())
+                .anyMatch(level -> level < LEVEL_THAT_SKIPS_GENERATIONS);
+        Set<NodeId> voters = term.log().voters();
+        long answered = nodes.stream()
+                .filter(node -> node.supports().isPresent() && voters.contains(new NodeId(node.node())))
+                .count();
+        if (survivorIsTooOld || 2 * answered <= voters.size()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LOG.warn("finishing the upgrade to feature level {}, which a vouch needs", LEVEL_THAT_SKIPS_GENERATIONS);
+        return Membership.record(term, shape.atFeatureLevel(LEVEL_THAT_SKIPS_GENERATIONS));
     }
 
     CompletableFuture<UpgradeReply> run(Upgrade request) {

@@ -136,11 +136,11 @@ record LogSegment(
 
     /**
      * Whether a crash explains why the entry {@code index}, which lies between two offsets, cannot be read. A crash leaves
-     * zeros for what it did not write: all the rest, or any of the sectors. But if a whole entry follows a hole, that may as
+     * zeros for what it did not write: all from some byte of the entry on, or any of the sectors. But if a whole entry follows a hole, that may as
      * well have been flushed and acknowledged, and the hole have come later.
      */
     private static boolean isTorn(byte[] bytes, int from, long to, long index) throws IOException {
-        boolean hole = isZeros(bytes, to, bytes.length);
+        boolean hole = isZeros(bytes, Math.max(from, to - 1), bytes.length);
         for (long at = from; !hole && (at == from || at < to); at = endOfSector(at)) {
             hole = isZeros(bytes, at, endOfSector(at));
         }

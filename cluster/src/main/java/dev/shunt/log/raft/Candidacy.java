@@ -3,9 +3,7 @@ package dev.shunt.log.raft;
 import dev.shunt.log.trust.LogPosition;
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -19,10 +17,7 @@ public record Candidacy(RequestVoteRequestProto request) {
     /** One with an empty log, which gets no vote, but moves the voter on to {@code term}. */
     static Candidacy hopeless(NodeId voter, long term) {
         return new Candidacy(RequestVoteRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(RatisNames.id(voter).toByteString())
-                        .setReplyId(RatisNames.id(voter).toByteString())
-                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisNames.GROUP.toByteString())))
+                .setServerRequest(RatisNames.request(voter, voter))
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(RatisNames.termIndex(LogPosition.EMPTY).toProto())
                 .build());

@@ -2,6 +2,7 @@ package dev.shunt.log.raft;
 
 import dev.shunt.log.ReplicatedLog;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -19,6 +20,12 @@ import org.apache.ratis.util.TimeDuration;
  * hold the largest entry, and a leader accepts two such entries at once.
  */
 public record RaftSettings(long bytes) {
+    /**
+     * A follower may restart with an old disk, unknown to a leader that is paused. Of more than three voters it need not ask
+     * the leader what it forgot. So what it has acknowledged counts only this long after it was last known to be running.
+     */
+    public static final Duration ACKNOWLEDGEMENT_LIFETIME = Duration.ofSeconds(2);
+
     private static final long MEBIBYTE = 1 << 20;
     private static final long ENTRY_LIMIT = ReplicatedLog.MAX_ENTRY_BYTES + 4096L;
 

@@ -2,6 +2,7 @@ package dev.shunt.log.raft;
 
 import static java.util.stream.Collectors.toCollection;
 
+import dev.shunt.log.ReplicatedLog;
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.Floor;
@@ -31,6 +32,8 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
@@ -139,6 +142,29 @@ public final class RaftVoter implements AutoCloseable {
                 || division.getRaftLog().contains(RatisNames.termIndex(committed));
     }
 
+    /** By the entry that a request follows on, if this voter took it to be the current leader's and refused it. */
+    public boolean hasCommittedAnotherHistory(byte[] append, LogMessages.Appended answer) throws IOException {
+        if (AppendEntriesReplyProto.parseFrom(answer.reply()).getResult()
+                != AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+            return false;
+        }
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append);
+        return request.hasPreviousLog()
+                && hasCommittedAnotherHistory(RatisNames.position(TermIndex.valueOf(request.getPreviousLog())));
+    }
+
+    /** Terms never fall along one log, so an entry from after a vouch cannot come before one of an earlier term. */
+    public boolean hasCommittedAnotherHistory(LogPosition leaders) {
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        return leaders.term() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
+                && leaders.index() <= committed
+                && Optional.ofNullable(division.getRaftLog().getTermIndex(committed))
+                        .map(RatisNames::position)
+                        .or(() -> machine.snapshot().map(SnapshotFile::last))
+                        .filter(own -> own.index() >= leaders.index() && own.term() < leaders.term())
+                        .isPresent();
+    }
+
     public CompletableFuture<byte[]> append(byte[] entry) {
         OptionalLong term = termLed();
         return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
@@ -211,6 +237,15 @@ public final class RaftVoter implements AutoCloseable {
     /** Ratis does not vote until its own log or a leader has told it that it is a voter. */
     public boolean votes() {
         return division.getInfo().getLifeCycleState() != LifeCycle.State.STARTING;
+    }
+
+    /** A voter that is being added neither votes nor stands until it has had a heartbeat, so this gives it an empty one. */
+    public void takePart() throws IOException {
+        server.appendEntries(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RatisNames.request(voterSet().previous().first(), self))
+                .setLeaderTerm(term())
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build());
     }
 
     public byte[] vote(Candidacy candidacy) throws IOException {

@@ -12,7 +12,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -40,8 +42,16 @@ public final class RatisNames {
                         .map(peer -> peer.getId().toByteString())));
     }
 
-    static RaftPeerId id(NodeId node) {
+    public static RaftPeerId id(NodeId node) {
         return RaftPeerId.valueOf(PREFIX + node.number());
+    }
+
+    static RaftRpcRequestProto request(NodeId from, NodeId to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(id(from).toByteString())
+                .setReplyId(id(to).toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString()))
+                .build();
     }
 
     static NodeId node(ByteString id) {

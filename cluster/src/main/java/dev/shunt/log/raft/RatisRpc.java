@@ -71,7 +71,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        var replicator = new Replicator(host, server, leader, follower);
+        var replicator = new Replicator(host, this, server, leader, follower);
         replicators.put(replicator.node(), replicator);
         return replicator;
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -46,6 +47,9 @@ final class Replicator extends LogAppenderBase {
     private static final long RECENT_MILLIS = 2_000;
 
     private final Host host;
+    /** Also the lock under which acknowledgements are counted and withdrawn. */
+    private final RatisRpc rpc;
+
     private final NodeId node;
     private final Semaphore news = new Semaphore(0);
 
@@ -57,10 +61,15 @@ final class Replicator extends LogAppenderBase {
     private volatile Timestamp lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
     private volatile long oldestNeeded = Long.MAX_VALUE;
     private volatile long refusedInTerm;
+    /** When the last request was sent that the follower answered on {@link #connection}. */
+    private final AtomicLong confirmedNanos = new AtomicLong(System.nanoTime());
 
-    Replicator(Host host, RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    private volatile long connection;
+
+    Replicator(Host host, RatisRpc rpc, RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
         super(server, leader, follower);
         this.host = host;
+        this.rpc = rpc;
         node = RatisNames.node(follower.getId().toByteString());
     }
 
@@ -119,16 +128,63 @@ final class Replicator extends LogAppenderBase {
     }
 
     private void forget() {
-        // This is the only way that Ratis offers to lower a follower's match index.
-        getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
-        getFollower().setNextIndex(getRaftLog().getNextIndex());
+        withdrawAcknowledgements(getRaftLog().getNextIndex());
         probing = true;
         oldestNeeded = Long.MAX_VALUE;
         lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
     }
 
+    private void withdrawAcknowledgements(long next) {
+        synchronized (rpc) {
+            // This is the only way that Ratis offers to lower a follower's match index.
+            getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            getFollower().setNextIndex(next);
+        }
+    }
+
+    private long nextIndex() {
+        synchronized (rpc) {
+            return getFollower().getNextIndex();
+        }
+    }
+
+    private void setNextIndex(long next) {
+        synchronized (rpc) {
+            getFollower().setNextIndex(next);
+        }
+    }
+
+    /** If it comes too late to count, the next request carries no entries, and so is answered sooner. */
+    private void acknowledge(long last) {
+        boolean expires = RatisNames.voterSet(getServer().getRaftConf()).all().size() > 3;
+        boolean moved;
+        synchronized (rpc) {
+            getFollower().setNextIndex(last + 1);
+            if (expires) {
+                for (Replicator other : rpc.replicators()) {
+                    if (other.hasExpired() && other.getFollower().getMatchIndex() > RaftLog.INVALID_LOG_INDEX) {
+                        other.withdrawAcknowledgements(other.nextIndex());
+                    }
+                }
+            }
+            probing = expires && hasExpired();
+            moved = !probing && getFollower().updateMatchIndex(last);
+        }
+        if (moved) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    private boolean hasExpired() {
+        return System.nanoTime() - confirmedNanos.get() >= RaftSettings.ACKNOWLEDGEMENT_LIFETIME.toNanos();
+    }
+
+    private void confirm(long sentNanos) {
+        confirmedNanos.updateAndGet(known -> sentNanos - known > 0 ? sentNanos : known);
+    }
+
     private void step() throws IOException, InterruptedException, ExecutionException {
-        long next = getFollower().getNextIndex();
+        long next = nextIndex();
         TermIndex previous = getPrevious(next);
         if (previous == null && (next > 0 || getRaftLog().getStartIndex() > 0)) {
             sendSnapshot();
@@ -164,24 +220,27 @@ final class Replicator extends LogAppenderBase {
         long last = first + entries.size() - 1;
         long committed = getRaftLog().getLastCommittedIndex();
         commitSent = Math.min(committed, last);
+        long broken = host.transport().brokenConnections(node);
+        if (broken != connection) {
+            withdrawAcknowledgements(first);
+            connection = broken;
+        }
+        long sent = System.nanoTime();
         LogMessages.Appended answer = call(LogMessages.APPEND, request(previous, entries, commitSent));
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(answer.reply());
         switch (reply.getResult()) {
             case SUCCESS -> {
-                probing = false;
+                confirm(sent);
                 oldestNeeded = last;
                 if (answer.trusted() && last >= committed) {
                     lastCaughtUp = Timestamp.currentTime();
                 }
-                getFollower().setNextIndex(last + 1);
-                if (getFollower().updateMatchIndex(last)) {
-                    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-                }
+                acknowledge(last);
             }
             case INCONSISTENCY -> {
                 forget();
                 // What the follower knows to be committed matches, even if it has purged it.
-                getFollower().setNextIndex(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
+                setNextIndex(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
             }
             case NOT_LEADER, UNRECOGNIZED -> {
                 refusedInTerm = reply.getTerm();
@@ -206,7 +265,7 @@ final class Replicator extends LogAppenderBase {
                 installed = call(LogMessages.SNAPSHOT, piece);
             }
         }
-        getFollower().setNextIndex(snapshot.last().index() + 1);
+        setNextIndex(snapshot.last().index() + 1);
     }
 
     /** A slow disk or a large message must look neither like a dead leader nor like a dead follower. */
@@ -215,9 +274,15 @@ final class Replicator extends LogAppenderBase {
         while (true) {
             if (keepAlive.isDone() && millisSinceHeartbeat() >= HEARTBEAT_MILLIS) {
                 byte[] empty = request(getRaftLog().getLastEntryTermIndex(), List.of(), RaftLog.INVALID_LOG_INDEX);
+                long sent = System.nanoTime();
                 keepAlive = host.transport()
                         .call(node, LogMessages.KEEP_ALIVE, empty)
-                        .thenRun(getFollower()::updateLastRpcResponseTime);
+                        .thenRun(() -> {
+                            getFollower().updateLastRpcResponseTime();
+                            if (host.transport().brokenConnections(node) == connection) {
+                                confirm(sent);
+                            }
+                        });
             }
             try {
                 R answer = reply.get(HEARTBEAT_MILLIS, MILLISECONDS);

@@ -37,8 +37,12 @@ public record Stalemate(Cause cause, SortedMap<NodeId, LogReport> survivors, Sor
             return Optional.of(new Stalemate(Cause.TOO_FEW_VOTERS, survivors, absent(voters.all(), reports)));
         }
         var ableToVote = new TreeSet<>(survivors.keySet());
-        ableToVote.removeIf(node ->
-                !reports.get(node).trusted() && floorOf(node, reports, members).isEmpty());
+        // A floor may come from a node that is no voter, whose log no candidate then reaches.
+        LogPosition best = Floor.assuming(survivors.values()).position();
+        ableToVote.removeIf(node -> !reports.get(node).trusted()
+                && floorOf(node, reports, members)
+                        .filter(floor -> best.reaches(floor.position()))
+                        .isEmpty());
         Set<NodeId> witnesses =
                 voters.needsEveryVoter() && survivors.keySet().equals(voters.all()) ? members : voters.all();
         return voters.hasMajorityIn(ableToVote)

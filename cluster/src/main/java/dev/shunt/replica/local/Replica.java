@@ -119,7 +119,7 @@ public final class Replica {
     }
 
     private synchronized void learn(CheckpointId recorded) {
-        if (recorded.number() > newestRecorded.number()) {
+        if (newestRecorded.precedes(recorded)) {
             newestRecorded = recorded;
         }
     }
@@ -141,7 +141,7 @@ public final class Replica {
         slot.open();
         if (slot.isDamaged()) {
             // It gives way only to files that lead from the empty state to all that it held.
-            if (recorded.number() < newestRecorded.number() || !reaches(CheckpointId.ORIGIN, recorded)) {
+            if (recorded.precedes(newestRecorded) || !reaches(CheckpointId.ORIGIN, recorded)) {
                 return false;
             }
             closeState();
@@ -383,7 +383,7 @@ public final class Replica {
                 }
                 slot.open();
                 if (slot.isDamaged()
-                        && export.installed().number() < recordedAtStart.number()
+                        && export.installed().precedes(recordedAtStart)
                         && !reaches(export.installed(), recordedAtStart)) {
                     throw new StorageException("The copy is too old to replace the damaged replica in " + folder);
                 }

@@ -140,8 +140,11 @@ final class RaftModel {
         putBack.removeIf(id -> nodes.get(id.number()).trusted);
         for (ModelNode node : victims) {
             node.crash();
-            // A replicator forgets what a follower had as soon as a call to it fails.
-            nodes.forEach(leader -> leader.matched.remove(node.id));
+            // A leader may not hear of the crash. But of more than three voters, acknowledgements expire before a
+            // restart ends.
+            nodes.stream()
+                    .filter(leader -> leader.voters().all().size() > 3)
+                    .forEach(leader -> leader.matched.remove(node.id));
             if (mayBePutBack(node.id) && random.nextBoolean()) {
                 putBack.add(node.id);
                 node.restore(
