@@ -19,4 +19,4 @@ after a mere power cut it loses nothing. Telling the two apart would take a seco
 **Cost.** None.
 
 **The last entry.** A flipped bit in it still passed for a torn append, since only zeros followed, and a sole voter dropped an acknowledged write in silence. Now the zeros must begin within the entry.
-A length that has grown in the last entry still looks torn. Test: `TornLogTest.aFlippedBitInTheLastEntry…`.
+Nor is an entry torn if clearing one bit of its length makes it whole. Tests: `TornLogTest.aFlippedBitInTheLastEntry…` and `norIsOneInItsLength`.

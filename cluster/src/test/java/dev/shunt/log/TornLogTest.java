@@ -101,6 +101,15 @@ class TornLogTest {
     }
 
     @Test
+    void norIsOneInItsLength() throws IOException {
+        byte[] whole = segment(0, 5);
+        whole[segment(0, 4).length + 1] |= 64;
+        Files.write(segments.resolve("log_inprogress_0"), Arrays.copyOf(whole, whole.length + 4096));
+
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
     void anAppendMayEndAtAnyByte() throws IOException {
         byte[] whole = segment(0, 5);
         for (int end : List.of(segment(0, 4).length + 1, segment(0, 4).length + 2, whole.length - 1)) {

@@ -149,7 +149,23 @@ record LogSegment(
                 return false;
             }
         }
-        return hole;
+        return hole && !isWholeButForItsLength(bytes, from);
+    }
+
+    /** A flipped bit that makes the last entry seem longer also makes it seem to end in zeros. */
+    private static boolean isWholeButForItsLength(byte[] bytes, int offset) throws IOException {
+        for (int at = offset; at < Math.min(bytes.length, offset + Integer.BYTES); at++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte found = bytes[at];
+                bytes[at] = (byte) (found & ~(1 << bit));
+                boolean whole = bytes[at] != found && entryAt(bytes, offset).isPresent();
+                bytes[at] = found;
+                if (whole) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Spares nearly every offset a checksum. An entry starts with its length, its term and its index. */
