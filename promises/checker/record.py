@@ -1,0 +1,28 @@
+"""All that the clients sent and got back. Times are seconds on one clock."""
+from collections import Counter
+
+from .cluster import now, say
+
+NEVER = float("inf")
+
+
+class Record:
+    def __init__(self, families, periods):
+        self.families, self.periods = families, periods  # periods: for each domain, its first groups / graph.PERIOD
+        self.lanes = {}  # lane -> its transactions, in order. A lane ends with a write whose outcome is unknown.
+        self.reads = []  # each has parts, one for each family and way of reading it
+        self.streams = []  # (node, family, how...) of the readers that do nothing but watch one family
+        self.changes = []  # applies and reverts, in the order in which they were asked for
+        self.faults = []  # name, began, ended, the nodes that owe no service meanwhile, and the promises at stake
+        self.errors = []  # (time, node, who, SQLSTATE, message)
+        self.samples, self.history, self.journals = [], [], {}
+        self.checks = []  # (promises, held, time, words): what is judged on the spot
+        self.exercised = Counter()
+        self.began = self.writers_stopped = self.ended = NEVER
+        self.stall = self.load = 0  # the checker's own longest pause, and the machine's highest load
+
+    def check(self, promises, held, words):
+        self.checks.append((promises, bool(held), now(), "" if held else words))
+        if not held:
+            say(f"BROKEN {' '.join(promises)}: {words}")
+        return held
