@@ -246,3 +246,43 @@ as nothing fails or moves a read when its node is found slow.
 
 **Not shown.** The audit has no view that is set aside, no two migrations that build at once, and no check of a `DELETE`'s count. Its backfills are
 of a few thousand rows. These runs had no full or damaged disk, no lost host and no power cut.
+
+## 2027-01-05: the list of promises, at bc1301d8
+
+[promises/run](../promises/README.md) judges a record against the numbered [list of promises](../promises/PROMISES.md). This run was made by someone who
+wrote none of the code, at commit bc1301d8, with `--seed 51329 --jobs 3`. It was made once, from the copy that `promises/` was taken from, and no bound was changed.
+Each scenario had two or three cores, which other work shared, and the load average was 94 to 192 on 32 cores. **The run is incomplete**, as time ran out.
+
+**No scenario that was judged had a wrong answer, a lost write, or a node that exited.** Bounds on time were broken in all but one.
+
+| Scenario | Highest load | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|--:|---|---|
+| `disks` | 192 | 1,483 | 3,316 | 13 | 9.7, 7.3 | **P5 and P34 broken** once (p) |
+| `storm` | 192 | 3,070 | 7,343 | 23 | 12.8, 9.6 | **P10 broken** 3 times (o) |
+| `crashes` | 192 | 1,448 | 5,807 | 16 | 10.9, 7.6 | **P5 and P34 broken** twice (p), **P10** twice (o) |
+| `cuts` | 166 | 1,760 | 3,385 | 17 | 11.9, 7.3 | **P10 broken** twice (o) |
+| `team` | 147 | 5,128 | 10,275 | 16 | 7.2, 6.0 | Held |
+| `pauses` | 147 | 7,213 | 12,415 | 16 | 10.8, 5.7 | **P10 broken** once (o) |
+| `mixture` | | | | | | **P50 broken** (q), and two applies had not ended after 240 s (p). Stopped before its record was judged |
+| `self_check`, from `promises/`, beside the others | 180 | 615 | 839 | 2 | 3.2, 10.7 | All 24 doctored records were caught. **P3 broken** in 6 checks (r) |
+
+**Not run:** `steps` and `budgets`, which were begun and stopped unjudged; `heavy`, `large`, `large_faults` and `slow`; and all twelve short probes.
+
+**(o) One transaction took 10.0 to 12.8 s.** Seven of the eight were traced. Each updates the shared counter, a statement at a time. Six spanned the start of a
+fault, and six ended in `40001`. No blind ingest writer on a healthy node waited 10 s. Such transactions often took 4 to 7 s without any fault, so the load
+is the likely cause, but no quiet run has shown that.
+
+**(p) `apply` had not ended after 240 s.** None of the five had hung: each still advanced, or ended soon after. The three in `disks` and `crashes` had 8% of the cluster, and met three or four
+outages. In `disks` the scan for a window began again though checkpoints had saved it, and 586,211 of its 782,903 rows read were redone. In `crashes` one redid
+297,324 rows, and the other none. These backfills had not finished, so P6 as it is judged held.
+
+**(q) The cluster did not call itself healthy for 120 s after a restart.** The node was back, voted, and had no replica behind, but led no shard. It was given some
+216 s after its return, just as the rebuild of a view that was set aside ended. That rebuild had redone 713,846 rows.
+
+**(r) A view lacked a write for 10.7 s**, beside a `COPY` of 219,340 rows into its table, which took 13 s. There was no fault.
+
+**Seen, but not judged.** After a crash of all nodes it took 14 to 49 s from the last node's opening its ports until there was a coordinator. The cause was not found.
+With no data, and a load of about 130, three tries took 6.2 to 7.7 s, against 5.0 to 6.0 s at 40f579d.
+
+**A wrong probe.** An older probe of `DELETE`'s count, which is not in the project, deletes the keys -70001 to -70004 as absent. Its own set-up inserts
+-160000 to -60001, so the count of 5 that it rejects is right. `delete_count` here names keys that nothing inserts, and is unchanged.
