@@ -263,10 +263,10 @@ Each scenario had two or three cores, which other work shared, and the load aver
 | `cuts` | 166 | 1,760 | 3,385 | 17 | 11.9, 7.3 | **P10 broken** twice (o) |
 | `team` | 147 | 5,128 | 10,275 | 16 | 7.2, 6.0 | Held |
 | `pauses` | 147 | 7,213 | 12,415 | 16 | 10.8, 5.7 | **P10 broken** once (o) |
-| `mixture` | | | | | | **P50 broken** (q), and two applies had not ended after 240 s (p). Stopped before its record was judged |
+| `mixture` | | | | | | **P50 broken** (q), and two applies had not ended after 240 s (p). **Its answers were not judged** (s) |
 | `self_check`, from `promises/`, beside the others | 180 | 615 | 839 | 2 | 3.2, 10.7 | All 24 doctored records were caught. **P3 broken** in 6 checks (r) |
 
-**Not run:** `steps` and `budgets`, which were begun and stopped unjudged; `heavy`, `large`, `large_faults` and `slow`; and all twelve short probes.
+**Not run:** `steps`, `budgets` and `heavy`, which were begun and stopped unjudged; `large`, `large_faults` and `slow`; and all twelve short probes.
 
 **(o) One transaction took 10.0 to 12.8 s.** Seven of the eight were traced. Each updates the shared counter, a statement at a time. Six spanned the start of a
 fault, and six ended in `40001`. No blind ingest writer on a healthy node waited 10 s. Such transactions often took 4 to 7 s without any fault, so the load
@@ -277,9 +277,13 @@ outages. In `disks` the scan for a window began again though checkpoints had sav
 297,324 rows, and the other none. These backfills had not finished, so P6 as it is judged held.
 
 **(q) The cluster did not call itself healthy for 120 s after a restart.** The node was back, voted, and had no replica behind, but led no shard. It was given some
-216 s after its return, just as the rebuild of a view that was set aside ended. That rebuild had redone 713,846 rows.
+216 s after its return, as a large `UPDATE` ended. `Generations.review` moves no leader during a large load, and these came back to back, which is the
+likely cause. Meanwhile the rebuild of a view that was set aside took 357 s, and redid at least 713,846 rows.
 
 **(r) A view lacked a write for 10.7 s**, beside a `COPY` of 219,340 rows into its table, which took 13 s. There was no fault.
+
+**(s) The checker lost the record of `mixture`.** It gave the scenario up after (q), but its large writers went on, and changed the record while it was being
+saved. They are now told to stop. That changes no bound or judgement, and `mixture` has not been run since.
 
 **Seen, but not judged.** After a crash of all nodes it took 14 to 49 s from the last node's opening its ports until there was a coordinator. The cause was not found.
 With no data, and a load of about 130, three tries took 6.2 to 7.7 s, against 5.0 to 6.0 s at 40f579d.

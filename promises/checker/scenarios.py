@@ -2,7 +2,7 @@
 import random
 import re
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from time import sleep
 
 from . import graph
@@ -484,7 +484,8 @@ def mixture(stage):
             sleep(chance.uniform(5, 15))
             if fleet.when(lambda status: not status.get("set_aside"), 1) and going:
                 clients.heavy_write(chance.choice(nodes), "a")
-    with stage.phase("all at once", stops=["paired_a"]):
+    with stage.phase("all at once", stops=["paired_a"]), ExitStack() as ending:
+        ending.callback(going.clear)  # If the scenario is given up, these writers would change the record while it is saved.
         threads = [background(work, random.Random(stage.chance.random())) for work in (load, overwhelm)]
         for turn in range(7):
             sleep(stage.chance.uniform(1, 6))
