@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private static final long TERM = 3;
@@ -96,6 +97,19 @@ class LedgerTest {
                         .keySet())
                 .containsExactlyInAnyOrderElementsOf(
                         relations.get(ClockTables.LATEST).stores().distinct().toList());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M11: until the upgrade is finished, the first view with now() gets no ticks before its swap",
+            withExceptions = AssertionError.class)
+    void theFirstClockTicksBeforeItsSwapAtTheFirstFeatureLevel() {
+        apply(TERM, new Step.Reshape(new ClusterShape(List.of(), 1).atFeatureLevel(1)));
+        startGeneration();
+
+        begin(ORDERS + TOTALS + "CREATE VIEW seen AS SELECT amount, now() FROM totals;");
+
+        assertThat(ledger.state().catalogOfTheClock().tables().keySet()).contains(ClockTables.TICKS);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.database.SetAside;
+import dev.shunt.ledger.Step;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
@@ -15,6 +16,7 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.StorageException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view whose store cannot be written holds back no other, and can always be dropped or redefined. */
 class FailingViewTest {
@@ -121,7 +124,36 @@ class FailingViewTest {
         settle();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K7: if epochs fail for 30 s and name no store, the views of a waiting migration are blamed",
+            withExceptions = AssertionError.class)
+    void aFaultThatPassesFailsNoViewThatHadNoPartInIt() {
+        var passed = new AtomicBoolean();
+        breakStoreOf("loads", () -> new StorageException("for a while"), passed);
+        var reasons = new ArrayList<String>();
+        world.watch(new Observer() {
+            @Override
+            public void committed(Commit commit) {
+                if (commit.entry().step() instanceof Step.SetAsideStores step) {
+                    reasons.add(step.reason());
+                }
+            }
+        });
+        world.after(Duration.ofSeconds(45), () -> passed.set(true));
+
+        rehearsal.migrate(WITH_LOADS.toggle(Feature.OTHER_KEY));
+
+        assertThat(reasons)
+                .as("why by_customer, which does not read loads, was set aside")
+                .isEmpty();
+    }
+
     private void breakStoreOf(String view, Supplier<RuntimeException> failure) {
+        breakStoreOf(view, failure, new AtomicBoolean());
+    }
+
+    private void breakStoreOf(String view, Supplier<RuntimeException> failure, AtomicBoolean passed) {
         int broken = cluster.state()
                 .journal()
                 .live()
@@ -135,7 +167,7 @@ class FailingViewTest {
         world.watch(new Observer() {
             @Override
             public void writing(int space) {
-                if (space == broken) {
+                if (space == broken && !passed.get()) {
                     throw failure.get();
                 }
             }

@@ -2,8 +2,10 @@ package dev.shunt.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -24,11 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a migration whose own work is too much for an epoch, and of one that merely waits for a long epoch. */
 class OverrunTest {
@@ -43,15 +47,40 @@ class OverrunTest {
     void aPatchThatIsTooMuchForAnyEpochIsBuiltInBulk() {
         start(Setup.steady());
         stopTraffic();
-        overwhelm(space -> cluster.state().journal().dataflow().stores().stream()
-                .anyMatch(store -> store.id().number() == space
-                        && store instanceof Store.Derived derived
-                        && derived.forkOf().isPresent()));
+        overwhelm(this::isFork);
 
         assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
 
         assertThat(steps).filteredOn(Step.Replan.class::isInstance).hasSize(1);
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A migration that is planned again in bulk is not held to its budget",
+            withExceptions = AssertionError.class)
+    void aPatchThatIsBuiltInBulkKeepsToItsBudget() {
+        start(Setup.steady());
+        stopTraffic();
+        long windowMillis =
+                (long) Math.ceil(1000 * beginThePatch(60_000).estimate().upperSeconds());
+        start(Setup.steady());
+        stopTraffic();
+        overwhelm(this::isFork);
+
+        MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(windowMillis)));
+
+        assertThat(1000 * ended.estimate().upperSeconds())
+                .as("the bound on the milliseconds of the plan that was carried out")
+                .isLessThanOrEqualTo(windowMillis);
+    }
+
+    private MigrationReport beginThePatch(long windowMillis) {
+        var budget = new Budget(Optional.of(windowMillis), Optional.empty(), Optional.empty(), Optional.empty());
+        return rehearsal
+                .await(cluster.operator.begin(
+                        Change.FORK.target(), new PlanOptions(false, false, true, Optional.of(budget))))
+                .orElseThrow();
     }
 
     @Test
@@ -254,6 +283,12 @@ class OverrunTest {
     private void stopTraffic() {
         cluster.traffic.stop();
         world.runFor(Duration.ofSeconds(5));
+    }
+
+    private boolean isFork(int space) {
+        return cluster.state().journal().dataflow().storesById().get(new StoreId(space))
+                        instanceof Store.Derived derived
+                && derived.forkOf().isPresent();
     }
 
     private boolean isBuilt(int space) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the storage counters, and the estimate, say of edits to joins that change about one row in a hundred. */
 class ChangedJoinsTest {
@@ -132,6 +133,19 @@ class ChangedJoinsTest {
         // The patch retracts the joined rows and inserts all. No sample shows how many of those cancel.
         assertThat(written).isLessThan(ORDERS / 20);
         assertThat(estimate.rowsWritten()).isBetween(written, 3L * ORDERS / 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Removing a join is estimated at some 25 times the rows that it writes",
+            withExceptions = AssertionError.class)
+    void theEstimateForRemovingAJoinIsWithinAFactorOfTwo() {
+        rig.migrate(rig.plan(GRAPH.formatted("JOIN customers c ON c.id = o.customer AND c.tier > 0")));
+        Plan plan = rig.plan(GRAPH.formatted(""));
+        Estimate estimate = rig.forecast(plan).estimate();
+        long written = sum(rig.migrate(plan).rowsWrittenByStore());
+
+        assertThat(estimate.rowsWritten()).isBetween(written / 2, written * 2);
     }
 
     /** Samples cannot tell which groups will come out the same. */

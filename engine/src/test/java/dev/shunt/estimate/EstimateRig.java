@@ -65,7 +65,16 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     public Plan plan(String definitions) {
-        return planner.plan(live, List.of(new SourceFile("graph.sql", definitions)), OPTIONS, freeNumber);
+        return plan(definitions, OPTIONS);
+    }
+
+    Plan plan(String definitions, PlanOptions options) {
+        return planner.plan(live, List.of(new SourceFile("graph.sql", definitions)), options, freeNumber);
+    }
+
+    /** As if every stored row stood for so many. */
+    Forecast forecastEnlarged(Plan plan, int times) {
+        return enlargedForecast(engine, live.dataflow(), plan, times);
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
@@ -80,12 +89,14 @@ public final class EstimateRig implements AutoCloseable {
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
     public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
+        return enlargedForecast(engine, live, plan, times).estimate();
+    }
+
+    private static Forecast enlargedForecast(EngineRig engine, Dataflow live, Plan plan, int times) {
         var scope = new Scope(live, plan.transition());
         Observations observed =
                 observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
-        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED)
-                .forecast()
-                .estimate();
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED).forecast();
     }
 
     private static Observations observe(

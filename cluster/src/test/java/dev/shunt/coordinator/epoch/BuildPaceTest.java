@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BuildPaceTest {
     private static final long MOST_ROWS = 1_000_000;
@@ -49,6 +50,26 @@ class BuildPaceTest {
         Settled costly = settled(ofMillis(100), 1_000, Waiting.WRITES);
         assertThat(costly.rowsPerRound).isBetween(750.0, 1_010.0);
         assertThat(costly.longestLag).isLessThan(ofSeconds(2));
+    }
+
+    /** Each piece of a median reads its whole group again. */
+    @Test
+    @ExpectedToFail(
+            value = "M7: once a median's group takes longer than a turn, its pieces shrink to 50 rows",
+            withExceptions = AssertionError.class)
+    void piecesWhoseTimeDoesNotFallWithTheirSizeDoNotShrink() {
+        BuildPace pace = pace(Map.of(0, Pacing.FREE));
+        Duration eachPiece = ofMillis(1_500);
+        long first = take(pace, Duration.ZERO, Waiting.NOTHING).orElseThrow().changeRows();
+        long rows = first;
+        for (int piece = 1; piece <= 30; piece++) {
+            pace.applied(eachPiece, rows);
+            rows = take(pace, eachPiece.multipliedBy(piece), Waiting.NOTHING)
+                    .orElseThrow()
+                    .changeRows();
+        }
+
+        assertThat(rows).as("rows of a piece").isGreaterThanOrEqualTo(first);
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Change;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampleLimit;
@@ -20,11 +21,14 @@ import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.RehearsalOutcome;
 import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.topology.ShardId;
 import dev.shunt.value.Type;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that would take a node's heap, or hours, either needs no more than its result does, or is stopped with its store named. */
 @Timeout(120)
@@ -71,6 +76,47 @@ class NodeLimitTest {
                 .as("in a backfill")
                 .isLessThan(80 << 20);
         assertThat(read()).containsExactly("[6]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The index of a join on a text's words holds the whole text with each word",
+            withExceptions = CompletionException.class)
+    void theWordsOfOneTextCanBeJoined() {
+        engine.within(SMALL);
+        apply("SELECT count(*) FROM t, string_to_table(body, ' ') w JOIN notes ON note = w");
+        String words = IntStream.range(0, 2_000).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
+        write(1, _ -> EngineRig.upsert(live.catalog().tables().get("notes"), 1L, "w7"));
+
+        write(1, _ -> row(1, 0, words));
+
+        assertThat(read()).containsExactly("[1]");
+    }
+
+    /** No other write shows until the epoch has ended. */
+    @Test
+    @ExpectedToFail(
+            value = "K6: each view has its own allowance of time, so many of them can pass ten seconds",
+            withExceptions = AssertionError.class)
+    void aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds() {
+        int rows = 20_000;
+        var nanos = new AtomicLong();
+        ShardGuard shard = new EpochGuard(
+                        WorkLimit.of(rows, 0, 1_000_000), NodeLimit.of(1 << 30, ThreadMeter.of(nanos::get, () -> 0)))
+                .forShard(new ShardId(0));
+        Runnable view = () -> {
+            shard.expectRows(rows);
+            nanos.addAndGet(rows * 40_000L);
+            // The meter is read only once the wall clock has moved on.
+            for (long start = System.nanoTime(); System.nanoTime() - start < 3_000_000; ) {
+                Thread.onSpinWait();
+            }
+        };
+
+        assertThatThrownBy(
+                        () -> IntStream.range(0, 30).forEach(store -> shard.run(List.of(new StoreId(store)), view)),
+                        "30 views that take 0.8 s each")
+                .isInstanceOf(StoreFailure.class);
     }
 
     @Test

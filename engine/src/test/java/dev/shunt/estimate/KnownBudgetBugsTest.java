@@ -1,0 +1,202 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Plan;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Changes that are admitted, and then take more than was allowed or than there is. */
+class KnownBudgetBugsTest {
+    private static final String SCANS = """
+            CREATE TABLE scans (id BIGINT PRIMARY KEY, depot INT NOT NULL, parcel BIGINT NOT NULL, kg INT NOT NULL);
+            CREATE TABLE audits (id INT PRIMARY KEY, depot INT NOT NULL, score INT NOT NULL);
+            """;
+    private static final int ROWS = 3_000;
+    private static final long MUCH_DISK = 100L << 40;
+
+    private final EstimateRig rig = new EstimateRig(SCANS);
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M6: with no limit, the disk is judged by two fifths of the count",
+            withExceptions = AssertionError.class)
+    void aChangeThatCannotFitTheDiskIsRefused() {
+        loadScans();
+        int hashes = 10;
+        int times = 10_000;
+        String label = IntStream.range(0, hashes)
+                .mapToObj("md5(id || '-%d')"::formatted)
+                .collect(Collectors.joining(" || "));
+        Plan plan = rig.plan(with("SELECT %s AS label, sum(kg) FROM scans GROUP BY 1".formatted(label)));
+        // Each of three nodes has every row, and nothing compresses a hash to less than its 16 bytes.
+        long leastBytes = 16L * hashes * ROWS * times;
+
+        assertThat(Judge.objections(rig.forecastEnlarged(plan, times), Budget.UNLIMITED, leastBytes - 1))
+                .as("objections to a disk of under %,d bytes", leastBytes)
+                .isNotEmpty();
+    }
+
+    /** A fractional power of a NUMERIC takes tens of microseconds, and a sum takes nanoseconds. */
+    @Test
+    @ExpectedToFail(
+            value = "K8 (a): the estimate takes every expression to cost the same",
+            withExceptions = AssertionError.class)
+    void aCostlyExpressionIsEstimatedToTakeLonger() {
+        loadScans();
+        String query = "SELECT depot, sum(round(%s, 2)) FROM scans GROUP BY 1";
+
+        double cheap = enlarged(query.formatted("1.01 + kg")).seconds();
+        double costly = enlarged(query.formatted("power(1.01 + depot / 1000.0, kg / 365.0)"))
+                .seconds();
+
+        assertThat(costly).as("seconds for 300 million powers").isGreaterThan(2 * cheap);
+    }
+
+    private Estimate enlarged(String query) {
+        return rig.forecastEnlarged(rig.plan(with(query)), 100_000).estimate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K8 (b): the samples miss a join key with many rows", withExceptions = AssertionError.class)
+    void aRareJoinKeyWithManyPairsIsCounted() {
+        rig.load("scans", 100_000, id -> {
+            boolean unsorted = id % 997 == 977;
+            return new Object[] {id, unsorted ? 0L : id + 1, id, unsorted || id % 100 == 0 ? 1L : 0L};
+        });
+
+        assertRowsAreAtMostTwiceTheEstimate(with("""
+                SELECT a.parcel, b.parcel AS other, count(*) FROM (SELECT * FROM scans WHERE kg > 0) a
+                JOIN (SELECT * FROM scans WHERE kg > 0) b ON a.depot = b.depot GROUP BY 1, 2"""));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M18: a patch is estimated with an average key's partners",
+            withExceptions = AssertionError.class)
+    void aPatchThatLetsInTheHottestKeyIsCounted() {
+        String graph = SCANS + """
+                CREATE MATERIALIZED VIEW good AS SELECT depot, count(*) FROM audits WHERE score > %d GROUP BY depot;
+                CREATE MATERIALIZED VIEW parcels AS SELECT parcel, sum(kg) FROM scans JOIN good USING (depot) GROUP BY parcel;
+                """;
+        rig.migrate(rig.plan(graph.formatted(50)));
+        rig.load("audits", 101, id -> new Object[] {id, id, id == 0 ? 45L : 90L});
+        rig.load("scans", 21_000, id -> new Object[] {id, id < 20_000 ? 0L : 1 + id % 100, id, id % 97});
+
+        assertRowsAreAtMostTwiceTheEstimate(graph.formatted(40));
+    }
+
+    private void assertRowsAreAtMostTwiceTheEstimate(String graph) {
+        Plan plan = rig.plan(graph);
+        long estimated = rig.forecast(plan).estimate().rowsWritten();
+
+        long written = rig.migrate(plan).rowsWrittenByStore().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+
+        assertThat(written).as("rows written, of an estimated %,d", estimated).isLessThanOrEqualTo(2 * estimated);
+    }
+
+    /** Cancelling it, or a failing row, would keep the view stopped until the old one has been built again. */
+    @Test
+    @ExpectedToFail(
+            value = "Rolling a rebuild back is not estimated, nor held to the window",
+            withExceptions = AssertionError.class)
+    void aRebuildWhoseWayBackPassesTheWindowIsRefused() {
+        loadScans();
+        int times = 1_000_000;
+        Plan old = rig.plan(with("SELECT parcel, kg, max(id) FROM scans GROUP BY 1, 2"));
+        double wayBack = rig.forecastEnlarged(old, times).estimate().seconds();
+        rig.migrate(old);
+        Plan rebuild = rig.plan(
+                with("SELECT depot, count(*) FROM scans WHERE depot = 7 GROUP BY 1"),
+                new PlanOptions(false, true, false, Optional.empty()));
+        var _ = rebuild.rebuild().orElseThrow();
+        var window = new Budget(
+                Optional.of((long) (wayBack * 1_000) / 2), Optional.empty(), Optional.empty(), Optional.empty());
+
+        assertThat(Judge.objections(rig.forecastEnlarged(rebuild, times), window, MUCH_DISK))
+                .as("objections to a window of half the %.0f s that the way back takes", wayBack)
+                .isNotEmpty();
+    }
+
+    /** At some 14 MB, the state is small enough for any node's cache to keep it all. */
+    @Test
+    @ExpectedToFail(
+            value = "New state in the cache does not count against --max-memory",
+            withExceptions = AssertionError.class)
+    void theMemoryBoundCoversNewStateThatStaysInTheCache() {
+        loadScans();
+        Plan plan = rig.plan(with("SELECT parcel, count(*) FROM scans WHERE id < 2 GROUP BY 1"));
+
+        Forecast forecast = rig.forecastEnlarged(plan, 3_000_000);
+
+        assertThat(forecast.estimate().memoryBytes())
+                .as("the bound on memory, against the packed state")
+                .isGreaterThanOrEqualTo(forecast.keptBytes());
+    }
+
+    /** A held version is no different, but has no time that could be counted with. */
+    @Test
+    @ExpectedToFail(
+            value = "Keeping a held or retained version fresh does not count against --max-disk",
+            withExceptions = AssertionError.class)
+    void theDiskBoundCoversAVersionThatIsRetainedUnderWrites() {
+        loadScans();
+        rig.migrate(rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1")));
+        int seconds = 3_600;
+        double rowsPerSecond = 10_000;
+        Plan plan = rig.plan(
+                with("SELECT depot, sum(kg) FROM scans GROUP BY 1"),
+                new PlanOptions(false, false, false, Optional.empty(), seconds * 1_000L));
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, _ -> rowsPerSecond));
+
+        Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.1, 0.05, writes), Budget.UNLIMITED);
+
+        assertThat(forecast.estimate().diskBytes())
+                .as("the bound on disk, against one byte for each parcel that the old version gains")
+                .isGreaterThan((long) (seconds * rowsPerSecond));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A change is admitted though its own estimate says that writers must then wait",
+            withExceptions = AssertionError.class)
+    void aChangeThatLeavesTooLittleForThePresentWritesIsRefused() {
+        loadScans();
+        Plan plan = rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+
+        Forecast forecast =
+                rig.forecast(plan, new Observations.Traffic(0.9, 0.5, Map.of(scans, 700_000.0)), Budget.UNLIMITED);
+
+        if (Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK).isEmpty()) {
+            assertThat(forecast.estimate().upkeep().loadAfter())
+                    .as("the part of the time that the present writes take afterwards")
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
+    private void loadScans() {
+        rig.load("scans", ROWS, id -> new Object[] {id, id % 100, id * 7_919, id * 31 % 1_009});
+    }
+
+    private static String with(String query) {
+        return SCANS + "CREATE MATERIALIZED VIEW v AS " + query + ";";
+    }
+}
