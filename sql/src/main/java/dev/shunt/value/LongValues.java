@@ -50,7 +50,8 @@ public final class LongValues {
         };
     }
 
-    private static long heapBytesOfAll(Collection<?> values) {
+    /** About how much of the heap the values take, the ordinary included. */
+    public static long heapBytesOfAll(Collection<?> values) {
         long bytes = OBJECT_BYTES;
         for (Object value : values) {
             bytes += Integer.BYTES + heapBytes(value);

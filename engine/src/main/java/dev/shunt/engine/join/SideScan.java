@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ final class SideScan implements AutoCloseable {
     private static final int STEPS_BEFORE_SEEK = 16;
 
     /** Many queries may scan at once, so few wide rows are kept. */
-    private static final int KEPT_CHARACTERS = 256 << 10;
+    private static final int KEPT_BYTES = 512 << 10;
 
     private final Side side;
     private final int keyWidth;
@@ -52,9 +53,9 @@ final class SideScan implements AutoCloseable {
             return Bucket.EMPTY;
         }
         List<Bucket.Copies> rows = new ArrayList<>(1);
-        long characters = 0;
+        long bytes = 0;
         while (Arrays.equals(key, wanted)) {
-            if (rows.size() == Bucket.KEPT_ROWS || characters > KEPT_CHARACTERS) {
+            if (rows.size() == Bucket.KEPT_ROWS || bytes > KEPT_BYTES) {
                 Bucket hot = Bucket.startingWith(rows, side, state, wanted, scan.position());
                 seek(wanted.length == prefix.length ? null : Keys.beyond(wanted));
                 return hot;
@@ -62,11 +63,12 @@ final class SideScan implements AutoCloseable {
             Object[] row = side.row(scan.row());
             if (row != null) {
                 rows.add(new Bucket.Copies(row, scan.count()));
-                for (Object value : row) {
-                    characters += value instanceof String text ? text.length() : 0;
-                }
             }
             step();
+            // Most keys have one row, which need not be weighed.
+            if (row != null && Arrays.equals(key, wanted)) {
+                bytes += LongValues.heapBytesOfAll(Arrays.asList(row));
+            }
         }
         return Bucket.of(rows);
     }
