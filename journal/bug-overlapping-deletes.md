@@ -9,6 +9,12 @@ And after `DELETE 0` in an open transaction, its `COMMIT` removed the row that a
 again. If those are all still there, the commit is sent again, without the deletions that had found nothing. So an overwrite refuses nothing, and neither does
 a conflict that the ledger only suspects from a load's bounds.
 
+Two faults of that fix showed on three nodes:
+- A transaction that deleted an absent key twice still removed the row that another had inserted, as only the first deletion was left out. A key that the
+  transaction has already deleted now gets no second deletion.
+- A `DELETE` of 20,000 keys, on its own beside inserts of those keys, ended in `40001` two times of three: each of its eight counts was untrue by the commit.
+  After the first such refusal a statement of over 1 MiB now runs as a reading write, which goes ahead of the other writers. It then waits as `FLUSH` does.
+
 A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
 
 **Tests.** `OverlappingDeletesTest`, `DroppedTableIT`.

@@ -19,6 +19,8 @@ final class Models {
     private static final Pattern PIECE = Pattern.compile(
             "'(?:[^']++|'')*+'|--[^\n]*+|/\\*.*?\\*/|" + NAME + "(?:\\." + NAME + ")*+", Pattern.DOTALL);
 
+    private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
+
     private final Map<String, String> shortNames = new HashMap<>();
 
     Models(Collection<ManifestNode> relations) {
@@ -43,11 +45,16 @@ final class Models {
         Set<String> words = PIECE.matcher(code)
                 .results()
                 .map(MatchResult::group)
-                .map(piece -> piece.startsWith("\"") ? piece : ManifestNode.quoted(piece.toLowerCase(Locale.ROOT)))
+                .map(piece -> piece.startsWith("\"") ? piece : ManifestNode.quoted(folded(piece)))
                 .collect(Collectors.toSet());
         String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group(), words)));
         return new SourceFile(
                 model.path(), "CREATE MATERIALIZED VIEW " + model.sqlName() + " AS " + query.stripTrailing() + "\n;\n");
+    }
+
+    /** PostgreSQL folds only ASCII letters. */
+    private static String folded(String word) {
+        return CAPITALS.matcher(word).replaceAll(run -> run.group().toLowerCase(Locale.ROOT));
     }
 
     /** A relation's name may have a column after it. */

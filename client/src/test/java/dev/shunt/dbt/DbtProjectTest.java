@@ -102,6 +102,17 @@ class DbtProjectTest {
     }
 
     @Test
+    void norDoesOneWithACapitalThatIsNotFolded() throws IOException {
+        String relation = "\"shop\".\"marts\".\"Übersicht\"";
+        ObjectNode overview = model("stg_orders").deepCopy();
+        overview.put("name", "Übersicht").put("alias", "Übersicht").put("relation_name", relation);
+        manifest.withObject("/nodes").set("model.teashop.overview", overview);
+        model("customers").put("compiled_code", "with Übersicht as (select 1 as one) select * from " + relation);
+
+        assertThat(view("customers").fields()).extracting(Field::name).doesNotContain("one");
+    }
+
+    @Test
     void aSeedsTypesAreGuessedUnlessGiven() throws IOException {
         Files.writeString(project.resolve("seeds/countries.csv"), """
                 code,country,small,large,rate,flag,day,zip

@@ -147,8 +147,9 @@ final class DataStatements {
 
     /** For a statement that is its whole transaction. The client has seen nothing of it, so it can be run again. */
     Result modifyAndCommit(Prepared statement, List<Object> parameters) {
+        boolean mustRead = false;
         for (int attempt = 1; ; attempt++) {
-            Affected affected = write(statement, parameters);
+            Affected affected = mustRead ? readAndModify(statement, parameters) : write(statement, parameters);
             affected.reserveToSend();
             Optional<SqlException> refusal = transaction.commit();
             if (refusal.isEmpty()) {
@@ -157,6 +158,8 @@ final class DataStatements {
             } else if (attempt == MAX_ATTEMPTS) {
                 throw refusal.get();
             }
+            // Its next count would fare no better. Only a write that reads can go ahead of the other writers.
+            mustRead |= transaction.lastLoadMiscounted();
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(FIRST_BACKOFF.toNanos() << attempt));
             transaction.rerun();
         }

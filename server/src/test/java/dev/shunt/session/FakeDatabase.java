@@ -71,6 +71,7 @@ public final class FakeDatabase implements Database {
     private Catalog recent;
     private Write lastWrite;
     private Runnable beforeCommit = () -> {};
+    private Runnable beforeLookup = () -> {};
 
     public FakeDatabase(String tables) {
         define(tables);
@@ -106,6 +107,10 @@ public final class FakeDatabase implements Database {
 
     public synchronized void beforeCommit(Runnable action) {
         beforeCommit = action;
+    }
+
+    public synchronized void beforeLookup(Runnable action) {
+        beforeLookup = action;
     }
 
     public synchronized Write lastWrite() {
@@ -158,6 +163,7 @@ public final class FakeDatabase implements Database {
 
     @Override
     public synchronized FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
+        beforeLookup.run();
         var present = new boolean[keys.size()];
         for (int i = 0; i < present.length; i++) {
             Row row = committed.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));

@@ -12,6 +12,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,36 @@ class OverlappingDeletesTest {
     }
 
     @Test
+    void aRowThatItTwiceDidNotCountStays() throws SQLException {
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 5");
+        execute(two, "INSERT INTO item (id) VALUES (5)");
+        assertThat(delete(one, "5")).isZero();
+
+        execute(one, "COMMIT");
+        assertThat(ids()).isEqualTo("1;2;5");
+    }
+
+    @Test
+    void aLargeStatementSucceedsThoughItsRowsComeAndGo() throws SQLException {
+        rig.database().define("CREATE TABLE tag (name TEXT PRIMARY KEY)");
+        execute(one, "INSERT INTO tag VALUES ('a')");
+        Write coming = rig.database().lastWrite();
+        execute(one, "DELETE FROM tag WHERE name = 'a'");
+        List<Write> turns = List.of(coming, rig.database().lastWrite());
+        execute(one, "INSERT INTO tag VALUES ('b')");
+        var lookups = new AtomicInteger();
+        rig.database().beforeLookup(() -> commitAgain(turns.get(lookups.getAndIncrement() % 2)));
+
+        String others =
+                IntStream.range(0, 3_000).mapToObj("'%0500d'"::formatted).collect(Collectors.joining(","));
+        try (Statement statement = two.createStatement()) {
+            assertThat(statement.executeUpdate("DELETE FROM tag WHERE name IN ('a', 'b', " + others + ")"))
+                    .isOne();
+        }
+        assertThat(rows(two, "SELECT name FROM tag")).isEmpty();
+    }
+
+    @Test
     void itStillDoesNotConflictWithAWriteThatLeavesTheRowThere() throws SQLException {
         execute(one, "BEGIN; DELETE FROM item WHERE id IN (1, 2, 9); INSERT INTO item (id, qty) VALUES (2, 1)");
         execute(two, "INSERT INTO item (id) VALUES (1); DELETE FROM item WHERE id IN (2, 9)");
@@ -109,11 +142,26 @@ class OverlappingDeletesTest {
         assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
     }
 
+    @Test
+    @ExpectedToFail(
+            "K5: a transaction of over 1 MiB fails if a row comes where it counted none, even if it overwrites it")
+    void aLargeTransactionThatReplacesARowDoesNotConflictWithAnInsert() throws SQLException {
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 7");
+        execute(one, "INSERT INTO item (id, name) VALUES (7, repeat('x', 1100000))");
+        execute(two, "INSERT INTO item (id) VALUES (7)");
+
+        execute(one, "COMMIT");
+    }
+
     private void overtakeNextCommit(Write rival) {
         rig.database().beforeCommit(() -> {
             rig.database().beforeCommit(() -> {});
-            var _ = rig.database().commit(new Write(rival.tables(), rival.changes(), List.of(), Optional.empty()));
+            commitAgain(rival);
         });
+    }
+
+    private void commitAgain(Write write) {
+        var _ = rig.database().commit(new Write(write.tables(), write.changes(), List.of(), Optional.empty()));
     }
 
     private static int delete(Connection connection, String ids) throws SQLException {

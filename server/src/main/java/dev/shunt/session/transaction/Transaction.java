@@ -47,6 +47,7 @@ public final class Transaction {
     private boolean readOnly;
     private WriteBuffer buffer;
     private final CountedRows counted;
+    private boolean lastLoadMiscounted;
 
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
@@ -253,6 +254,11 @@ public final class Transaction {
             byte[] key = deletions.get(i).key();
             Optional<byte[]> own = uncommitted.map(changed -> changed.latest(key, buffer.size()));
             boolean present = own.map(row -> row.length > 0).orElse(found.present()[i]);
+            if (own.isPresent() && !present) {
+                // The commit may leave out the first deletion, to spare a row that has come since. A second would
+                // remove it.
+                continue;
+            }
             // With a snapshot held, every write depends on its key anyway.
             if (own.isEmpty() && held == null) {
                 counted.add(new CountedRows.Count(buffer.size(), table, key, present, found.point()));
@@ -320,6 +326,7 @@ public final class Transaction {
             Optional<Database.Outcome> sent = send();
             Database.Outcome outcome = sent.orElseGet(Database.Outcome.Conflict::new);
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
+            lastLoadMiscounted = sent.isEmpty() && buffer.load().isPresent();
             conflicted = buffer.load().filter(_ -> sent.isPresent() && outcome instanceof Database.Outcome.Conflict);
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
@@ -341,6 +348,11 @@ public final class Transaction {
         } finally {
             discard();
         }
+    }
+
+    /** Whether the commit that has just been refused was a large one, of which a DELETE's count had become untrue. */
+    public boolean lastLoadMiscounted() {
+        return lastLoadMiscounted;
     }
 
     /** The client has been told of the last commit, so errors from here on are about something else. */
