@@ -17,6 +17,9 @@ import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.RocksEnvironment;
 import dev.shunt.storage.disk.ShardDatabase;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +66,40 @@ class ResourcesTest {
             assertThat(rig.state.get(SPACE, key(row))).isEqualTo(value(row));
         }
         assertRows(rig.state, SPACE, rows);
+    }
+
+    @Test
+    void longValuesAreCountedWhileABatchIsRead() {
+        var keys = new ArrayList<byte[]>();
+        for (int row = 0; row < 60; row++) {
+            keys.add(key(row));
+            rig.state.put(SPACE, key(row), new byte[100_000]);
+            if (row % 10 == 9) {
+                rig.checkpoint();
+            }
+        }
+        var supervisor = new Supervision.Supervisor() {
+            long reserved;
+
+            @Override
+            public void check() {}
+
+            @Override
+            public void reserve(long bytes) {
+                reserved += bytes;
+                if (reserved > 500_000) {
+                    throw new Supervision.Abort(new SqlException(SqlState.OUT_OF_MEMORY, "too much"));
+                }
+            }
+
+            @Override
+            public void release() {}
+        };
+
+        assertThatThrownBy(() -> Supervision.call(supervisor, () -> rig.state.getAll(SPACE, keys)))
+                .hasMessage("too much");
+        assertThat(supervisor.reserved).isEqualTo(600_000);
+        assertThat(rig.state.getAll(SPACE, keys)[59]).hasSize(100_000);
     }
 
     @Test

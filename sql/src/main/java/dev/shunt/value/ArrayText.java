@@ -21,10 +21,11 @@ final class ArrayText {
     }
 
     static ArrayValue parse(String text, Function<String, Object> element) {
-        return ArrayValue.of(new ArrayText(text).items().stream().map(element));
+        return ArrayValue.converted(new ArrayText(text).items(), element);
     }
 
     static String format(ArrayValue array, Zone zone) {
+        LongNumbers.reserveToPrint(array);
         return array.elements().stream()
                 .map(element -> element == null ? "NULL" : quoted(ValueText.format(element, zone)))
                 .collect(Collectors.joining(",", "{", "}"));

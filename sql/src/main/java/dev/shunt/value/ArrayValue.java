@@ -14,6 +14,18 @@ public record ArrayValue(List<Object> elements) implements Datum {
         return new ArrayValue(Arrays.asList(elements.toArray()));
     }
 
+    /** Counts what the elements grow by. Many of them add up, however small each is. */
+    public static <T> ArrayValue converted(List<T> elements, Function<T, Object> convert) {
+        return of(elements.stream().map(element -> {
+            Object converted = convert.apply(element);
+            long growth = LongValues.heapBytes(converted) - LongValues.heapBytes(element);
+            if (growth > 0) {
+                Supervision.reserve(growth);
+            }
+            return converted;
+        }));
+    }
+
     static ArrayValue read(ByteReader in, Function<ByteReader, Object> element) {
         var elements = new ArrayList<>();
         while (in.hasRemaining()) {

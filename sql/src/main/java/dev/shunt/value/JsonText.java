@@ -84,6 +84,7 @@ public final class JsonText {
     }
 
     static String format(Object node) {
+        LongNumbers.reserveToPrint(node);
         var out = new StringBuilder();
         append(out, node);
         return out.toString();

@@ -32,7 +32,7 @@ public final class LongValues {
         return Math.max(0, bytes - ORDINARY_BYTES);
     }
 
-    private static long heapBytes(Object value) {
+    static long heapBytes(Object value) {
         if (value instanceof String text) {
             return OBJECT_BYTES + text.length();
         }

@@ -68,6 +68,7 @@ final class NumberText {
             }
             // A short exponent can stand for many digits.
             Supervision.reserveText((long) value.precision() - value.scale());
+            LongNumbers.reserveToExpand(value);
             return value.scale() < 0 ? value.setScale(0) : value;
         } catch (NumberFormatException hugeExponent) {
             throw outOfRange(text, Type.NUMERIC);

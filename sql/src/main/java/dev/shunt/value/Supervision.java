@@ -72,6 +72,11 @@ public final class Supervision {
         return call(NOBODY, work);
     }
 
+    /** What to throw for an error that must stop the work, and never become a NULL. */
+    public static RuntimeException refusal(SqlException error) {
+        return CURRENT.isBound() ? new Abort(error) : error;
+    }
+
     /** For every loop that can run long. */
     public static void check() {
         if (CURRENT.isBound()) {

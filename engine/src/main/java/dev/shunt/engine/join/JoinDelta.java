@@ -41,6 +41,7 @@ final class JoinDelta {
         for (int start = 0, size = FIRST_KEYS; start < keys.size(); ) {
             List<Touched> some = keys.subList(start, start + Math.min(size, keys.size() - start));
             start += some.size();
+            Supervision.nextRow();
             long bytes = findUntouched(some, join.left, join.right) + findUntouched(some, join.right, join.left);
             join(some);
             size = Math.clamp(MOST_FETCHED_BYTES * some.size() / Math.max(1, bytes), 1, (int)

@@ -12,6 +12,7 @@ import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.storage.ShardState;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.Supervision;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,7 @@ final class GroupOperator implements Operator {
         for (int start = 0; start < partials.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
             List<PartialAggregate> some =
                     partials.subList(start, Math.min(partials.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS));
+            Supervision.nextRow();
             byte[][] stored = state.getAll(layout.space(), PartialAggregate.keys(some));
             for (int index = 0; index < stored.length; index++) {
                 batch.apply((GroupPartial) some.get(index), stored[index]);

@@ -3,6 +3,7 @@ package dev.shunt.storage.disk;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
+import dev.shunt.value.Supervision;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,8 @@ public final class DiskVersion {
 
     /** Stepping over so much of the disk, some ten entries, costs about as much as one get. */
     private static final int BYTES_SWEPT_FOR_A_KEY = 300;
+
+    private static final int FEWEST_BYTES_COUNTED = 16 << 10;
 
     private final RocksDB database;
     private final CheckpointManifest manifest;
@@ -90,13 +93,19 @@ public final class DiskVersion {
                 return sweep(layer, keys, least);
             }
         }
-        return read(() -> {
-            List<byte[]> values = new ArrayList<>(keys.size());
-            for (byte[] key : keys) {
-                values.add(database.get(options, DiskKeys.of(layer, key)));
-            }
-            return values;
-        });
+        List<byte[]> values = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            values.add(counted(get(layer, key)));
+        }
+        return values;
+    }
+
+    /** Nobody knows how long a batch's values are before reading them. Counting may wait, so the lock must not be held. */
+    private static byte[] counted(byte[] value) {
+        if (value != null && value.length >= FEWEST_BYTES_COUNTED) {
+            Supervision.reserve(value.length);
+        }
+        return value;
     }
 
     /** Reads all the entries from the least of some keys to the greatest, and keeps theirs. */
@@ -110,7 +119,7 @@ public final class DiskVersion {
                 while (hasEntry && entries.compareKey(keys.get(index)) < 0) {
                     hasEntry = entries.next();
                 }
-                values[index] = hasEntry && entries.compareKey(keys.get(index)) == 0 ? entries.value() : null;
+                values[index] = hasEntry && entries.compareKey(keys.get(index)) == 0 ? counted(entries.value()) : null;
             }
         }
         return Arrays.asList(values);

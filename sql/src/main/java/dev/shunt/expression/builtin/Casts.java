@@ -10,7 +10,6 @@ import dev.shunt.value.PaddedText;
 import dev.shunt.value.Real;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.Supervision;
 import dev.shunt.value.Time;
 import dev.shunt.value.Times;
 import dev.shunt.value.Timestamp;
@@ -119,14 +118,7 @@ public final class Casts {
     }
 
     private static ArrayValue each(ArrayValue array, UnaryOperator<Object> convert) {
-        return ArrayValue.of(array.elements().stream().map(element -> {
-            // Many elements add up, however small each is.
-            Object converted = element == null ? null : convert.apply(element);
-            if (converted instanceof PaddedText text) {
-                Supervision.reserve(text.padded().length());
-            }
-            return converted;
-        }));
+        return ArrayValue.converted(array.elements(), element -> element == null ? null : convert.apply(element));
     }
 
     private static Object scalarOf(Jsonb json, Type type) {

@@ -2,6 +2,7 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Lists;
+import dev.shunt.value.LongNumbers;
 import dev.shunt.value.PartCounter;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.ValueText;
@@ -61,6 +62,7 @@ public final class SqlArrays {
         if (array == null || separator == null) {
             return null;
         }
+        LongNumbers.reserveToPrint(array);
         List<String> texts = array.elements().stream()
                 .map(element -> element == null ? forNull : ValueText.format(element))
                 .filter(Objects::nonNull)

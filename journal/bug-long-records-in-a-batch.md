@@ -1,0 +1,14 @@
+# A batch of long records was read before anything counted it (sibling of D10)
+
+**How it showed.** A view had 1,800 groups, each with a `max` of 500 kB. One small write that touched them all killed a node of 1 GB twice, until the
+[backstop](bug-crash-loop-backstop.md) set the view aside. A join with such groups did the same if its first partners were short.
+
+**Cause.** Records are fetched for many keys at once, and were weighed only afterwards.
+
+**Fix.** `DiskVersion.getAll` reserves each long value as it reads it, so the [limit](bug-one-limit.md) stops the batch. Groups and joins release that
+before their next batch.
+
+**Test.** `ResourcesTest.longValuesAreCountedWhileABatchIsRead`.
+
+**Cost.** The version's read lock is taken for each key of a batch that is not swept, which was not measured. A batch's long groups count twice, as read
+and as written, so such a view is set aside sooner.
