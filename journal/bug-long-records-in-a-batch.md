@@ -12,3 +12,12 @@ before their next batch.
 
 **Cost.** The version's read lock is taken for each key of a batch that is not swept, which was not measured. A batch's long groups count twice, as read
 and as written, so such a view is set aside sooner.
+
+## The estimate for the rebuild
+Once the join was set aside, its rebuild killed the node at every start, outside any store's work, so the backstop blamed nothing. A sample was bounded
+only by its number of entries. `SampleAllowance` now gives one request an eighth of the heap for entries of 64 kB and more
+(`SamplerTest.stopsAtItsAllowanceOfLongEntries`). A node that passes it gives no samples. The cost: a change without a budget then goes ahead on a poor
+estimate, and one with a budget is refused.
+
+## Still open
+The backfill of that join then took the heap too. That death names its store, so it is left to the backstop.

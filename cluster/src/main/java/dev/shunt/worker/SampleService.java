@@ -3,6 +3,7 @@ package dev.shunt.worker;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.SampleAllowance;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.StorageException;
@@ -27,15 +28,17 @@ final class SampleService {
     }
 
     void serve(Transport transport) {
-        transport.serve(
-                ToWorker.SAMPLE,
-                (_, request) -> CompletableFuture.supplyAsync(
-                                () -> new TreeSet<>(epochs.newest().shards()), threads)
-                        .thenCompose(shards -> Futures.all(shards.stream()
-                                .map(shard -> CompletableFuture.supplyAsync(
-                                        () -> Map.entry(shard, sample(shard, request)), threads))
-                                .toList()))
-                        .thenApply(SampleService::reply));
+        transport.serve(ToWorker.SAMPLE, (_, request) -> sample(request));
+    }
+
+    private CompletableFuture<ToWorker.Samples> sample(ToWorker.TakeSamples request) {
+        var allowance = new SampleAllowance(Runtime.getRuntime().maxMemory() / 8);
+        return CompletableFuture.supplyAsync(() -> new TreeSet<>(epochs.newest().shards()), threads)
+                .thenCompose(shards -> Futures.all(shards.stream()
+                        .map(shard -> CompletableFuture.supplyAsync(
+                                () -> Map.entry(shard, allowance.call(() -> sample(shard, request))), threads))
+                        .toList()))
+                .thenApply(SampleService::reply);
     }
 
     private static ToWorker.Samples reply(List<Map.Entry<ShardId, Map<StoreId, List<EntryRun>>>> shards) {

@@ -145,8 +145,8 @@ final class Sampler {
                 if (sharedBits > 0 && commonBits(from, key) < sharedBits) {
                     break;
                 }
-                keys.add(key);
-                values.add(entries.value());
+                keys.add(SampleAllowance.counted(key));
+                values.add(SampleAllowance.counted(entries.value()));
             }
         }
         return new EntryRun(keys, values, 1);

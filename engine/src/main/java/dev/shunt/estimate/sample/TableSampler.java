@@ -87,7 +87,10 @@ final class TableSampler {
     private static EntryRun rowsOf(MergedBlock merged, int from, int until, double weight) {
         return new EntryRun(
                 IntStream.range(from, until).mapToObj(merged::key).toList(),
-                IntStream.range(from, until).mapToObj(merged::row).toList(),
+                IntStream.range(from, until)
+                        .mapToObj(merged::row)
+                        .map(SampleAllowance::counted)
+                        .toList(),
                 weight);
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.estimate.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunt.storage.StateSnapshot;
@@ -28,6 +29,17 @@ class SamplerTest {
             assertThat(run.keys()).hasSize(90);
             assertThat(run.weight()).isEqualTo(1);
         });
+    }
+
+    @Test
+    void stopsAtItsAllowanceOfLongEntries() {
+        StateSnapshot longKeys = filled(90, row -> new Object[] {row, "x".repeat(100_000)});
+        StateSnapshot shortKeys = filled(ROWS, row -> new Object[] {row});
+
+        assertThatThrownBy(() -> new SampleAllowance(1 << 20).call(() -> Sampler.sample(longKeys, SPACE, 100, 1)))
+                .hasMessageContaining("too long to be sampled");
+        assertThat(new SampleAllowance(0).call(() -> Sampler.sample(shortKeys, SPACE, 100, 1)))
+                .isNotEmpty();
     }
 
     @Test
