@@ -146,7 +146,7 @@ public final class CostModel {
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep - freed,
                 upkeepSteps / shards / bestStepsPerSecond(),
-                (long) (footprint.diskBytes(0) / Footprint.LEAST_DISK_DOUBT));
+                (long) footprint.diskBytes(0));
     }
 
     /** How long an epoch of writes takes once it keeps the added state fresh too. */

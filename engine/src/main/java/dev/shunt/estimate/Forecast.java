@@ -8,14 +8,14 @@ import java.util.List;
  * An estimate, with the figures that only admission and pacing need.
  *
  * @param upkeepShare the part of the cluster that it takes to keep the added state fresh, less what a rebuild frees
- * @param keptBytes the extra disk that is expected to stay in use on the fullest node
+ * @param peakBytes the extra disk that the fullest node is expected to need at most, with what is spilled and saved on the way
  * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
  *
  */
-public record Forecast(Estimate estimate, Pacing pacing, double upkeepShare, double leastUpkeepShare, long keptBytes) {
-    /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the hopeful figure. */
+public record Forecast(Estimate estimate, Pacing pacing, double upkeepShare, double leastUpkeepShare, long peakBytes) {
+    /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the expected peak. */
     public long diskToReserve(Budget budget) {
-        return budget.diskBytes().isPresent() ? estimate.diskBytes() : keptBytes;
+        return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;
     }
 
     /** For a change that touches no row. */

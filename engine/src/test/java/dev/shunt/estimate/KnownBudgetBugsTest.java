@@ -32,9 +32,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M6: with no limit, the disk is judged by two fifths of the count",
-            withExceptions = AssertionError.class)
     void aChangeThatCannotFitTheDiskIsRefused() {
         loadScans();
         int hashes = 10;
@@ -147,7 +144,7 @@ class KnownBudgetBugsTest {
 
         assertThat(forecast.estimate().memoryBytes())
                 .as("the bound on memory, against the packed state")
-                .isGreaterThanOrEqualTo(forecast.keptBytes());
+                .isGreaterThanOrEqualTo(forecast.peakBytes());
     }
 
     /** A held version is no different, but has no time that could be counted with. */
