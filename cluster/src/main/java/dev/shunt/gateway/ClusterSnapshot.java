@@ -67,7 +67,7 @@ final class ClusterSnapshot implements Snapshot {
     }
 
     ToCoordinator.FetchLayout layout() {
-        return version.name();
+        return version.name().request();
     }
 
     /** The migrations whose versions are in the catalog too. One that ended just as the point was taken may not be. */

@@ -140,7 +140,7 @@ public final class Gateway implements Database, Worker.Readers {
     public Snapshot backupPart(String handle) {
         var part = BackupPoints.Part.of(handle);
         LayoutCache.Version version = layouts.get(
-                new ToCoordinator.FetchLayout(part.frontier().publication().version(), List.of()));
+                LayoutCache.Name.withoutHolds(part.frontier().publication().version()));
         return new ClusterSnapshot(transport, part.frontier(), version.tablesOnly(), pins, part.shards()::contains);
     }
 
@@ -199,7 +199,7 @@ public final class Gateway implements Database, Worker.Readers {
             for (int tries = 1; ; tries++) {
                 Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
                 try {
-                    LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
+                    LayoutCache.Version version = layouts.get(LayoutCache.Name.of(frontier.publication()));
                     return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
                 } catch (SqlException failure) {
                     // A hold has ended between the two questions, and the next frontier will not name it.

@@ -16,7 +16,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The newest version of the graph that this node has fetched. */
 final class LayoutCache {
-    record Version(FetchLayout name, Catalog catalog, Map<StoreId, Store> stores) {
+    /** @param generation 0 unless it has holds. One that has begun again has other stores, in a later generation */
+    record Name(FetchLayout request, long generation) {
+        static Name of(Publication publication) {
+            return new Name(
+                    FetchLayout.of(publication),
+                    publication.held().isEmpty() ? 0 : publication.epoch().generation());
+        }
+
+        static Name withoutHolds(long version) {
+            return new Name(new FetchLayout(version, List.of()), 0);
+        }
+
+        long version() {
+            return request.version();
+        }
+    }
+
+    record Version(Name name, Catalog catalog, Map<StoreId, Store> stores) {
         Version tablesOnly() {
             var relations = new LinkedHashMap<>(catalog.relations());
             relations.keySet().retainAll(catalog.tables().keySet());
@@ -26,7 +43,7 @@ final class LayoutCache {
 
     private final CoordinatorLink coordinator;
     private final AtomicBoolean prefetching = new AtomicBoolean();
-    private volatile Version newest = new Version(FetchLayout.of(Publication.NONE), Catalog.EMPTY, Map.of());
+    private volatile Version newest = new Version(Name.of(Publication.NONE), Catalog.EMPTY, Map.of());
 
     private VersionLayout newestLayout = VersionLayout.NONE;
 
@@ -38,7 +55,7 @@ final class LayoutCache {
         return newest;
     }
 
-    Version get(FetchLayout name) {
+    Version get(Name name) {
         Version known = newest;
         return known.name.equals(name) ? known : fetch(name);
     }
@@ -46,18 +63,17 @@ final class LayoutCache {
     /** Spares the first statement after a swap the wait. If it fails, that statement fetches the version itself. */
     void prefetch(long number) {
         if (number > newest.name.version() && prefetching.compareAndSet(false, true)) {
-            var _ = CompletableFuture.runAsync(
-                            () -> fetch(new FetchLayout(number, List.of())), Thread.ofVirtual()::start)
+            var _ = CompletableFuture.runAsync(() -> fetch(Name.withoutHolds(number)), Thread.ofVirtual()::start)
                     .whenComplete((_, _) -> prefetching.set(false));
         }
     }
 
-    private synchronized Version fetch(FetchLayout name) {
+    private synchronized Version fetch(Name name) {
         if (newest.name.equals(name)) {
             return newest;
         }
-        byte[] edits =
-                coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name));
+        byte[] edits = coordinator.ask(
+                ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name.request()));
         VersionLayout layout = newestLayout.with(Codec.decodeCompressed(edits, VersionLayout.Edits.class));
         var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
         // Holds come and go under one version, so of those the last that was asked for is kept.

@@ -52,6 +52,14 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
         return builds && !stalled ? conflictWith(earlier) : footprint.sameEditAs(earlier.footprint);
     }
 
+    /**
+     * Why it must wait for one that is to begin again, as it did while that ran. One that waits for a person lets views
+     * that are set aside be built first, which edits nothing.
+     */
+    Optional<String> queuesBehindRestart(Claim other, boolean stalled) {
+        return stalled && footprint.edited().isEmpty() ? Optional.empty() : conflictWith(other);
+    }
+
     private Optional<String> conflictWith(Claim other) {
         return footprint
                 .overlapWith(other.footprint)

@@ -37,6 +37,8 @@ import java.util.stream.Stream;
  * <p>A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
  * published. It stays there until a person swaps it in or rolls it back.
  *
+ * <p>One that must give up its hidden state, for a heavy write or a view that is set aside, goes back to QUEUED.
+ *
  * <p>A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
  * restoration is filled, swapped and published in the same way, and only then to ROLLED_BACK.
  *
@@ -104,6 +106,13 @@ public record Journal(
     /** What a migration with this number and claim would have to wait for. */
     public List<Blocker> blockersOf(long migration, Claim claim) {
         return queue.blockersOf(migration, claim, running);
+    }
+
+    /** The unfinished migrations that cannot go live until a person ends some hold. */
+    public Set<Long> awaitingPeople() {
+        Set<Long> waiting = queue.stalled(running);
+        queue.entries().stream().filter(entry -> entry.submission().hold()).forEach(entry -> waiting.add(entry.id()));
+        return waiting;
     }
 
     /** All that went live and is remembered, in the order of the swaps. */
@@ -205,7 +214,8 @@ public record Journal(
                     if (loading && entry.claim().waitsForLoads(entry.request())) {
                         blockers.add(Blocker.LARGE_LOAD);
                     }
-                    return entry.report(Phase.QUEUED, "", blockers, nowMillis);
+                    return entry.report(
+                            Phase.QUEUED, entry.restart().map(Restart::reason).orElse(""), blockers, nowMillis);
                 })
                 .toList();
     }
@@ -273,6 +283,17 @@ public record Journal(
                                 migration.id(),
                                 migration.submission(),
                                 migration.plan().nextFreeNumber()));
+    }
+
+    /** Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards. */
+    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation) {
+        return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
+            Migration migration = current.migration();
+            var restart = new Restart(
+                    step.reason(), committed, generation, migration.pacing().allowedRowsPerSecond());
+            return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
+                    .withNumbersTaken(1);
+        });
     }
 
     Journal progressed(FillProgress progress) {

@@ -6,6 +6,7 @@ import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
@@ -359,6 +360,7 @@ public final class Ledger implements LogApplier {
                         .map(state::journalled));
             case Step.BeginMigration step -> begin(step);
             case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
+            case Step.Requeue step -> requeue(step);
             case Step.Swap step -> moveTo(state.swap(step));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
@@ -369,6 +371,26 @@ public final class Ledger implements LogApplier {
             }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
+    }
+
+    private Verdict requeue(Step.Requeue step) {
+        Journal journal = state.journal();
+        ClusterState ended = state.withGenerationEnded();
+        Optional<ClusterState> next =
+                journal.requeue(step, committed(), ended.generation().number()).map(ended::journalled);
+        if (next.isPresent()) {
+            List<StoreId> stopped = journal.running(step.migration())
+                    .orElseThrow()
+                    .stoppedIn(journal.live().dataflow());
+            if (!stopped.isEmpty()) {
+                String reason = "migration %d had stopped it, and begins again".formatted(step.migration());
+                setAside = setAside.with(
+                        new Step.SetAsideStores(stopped, SetAside.Cause.HEAVY_WRITE, reason, step.atMillis()),
+                        next.get(),
+                        false);
+            }
+        }
+        return moveTo(next);
     }
 
     /** Like the frontier, it never goes back. */

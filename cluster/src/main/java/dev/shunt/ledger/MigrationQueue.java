@@ -22,20 +22,27 @@ public record MigrationQueue(List<QueuedMigration> entries) {
 
     /** What the migration with this number and claim must wait for. It need not be in the queue yet. */
     List<Blocker> blockersOf(long id, Claim claim, List<RunningMigration> running) {
+        return blockersOf(id, claim, running, stalled(running));
+    }
+
+    /** The holds that have begun, and the entries that wait for one, however indirectly. */
+    Set<Long> stalled(List<RunningMigration> running) {
         var stalled = new HashSet<Long>();
         running.stream()
                 .filter(each -> each.migration().hold())
                 .forEach(each -> stalled.add(each.migration().id()));
-        for (QueuedMigration entry : before(id)) {
+        entries.stream()
+                .filter(each -> each.restart().isPresent() && each.submission().hold())
+                .forEach(each -> stalled.add(each.id()));
+        for (QueuedMigration entry : entries) {
             if (blockersOf(entry.id(), entry.claim(), running, stalled).stream()
                     .anyMatch(blocker -> stalled.contains(blocker.migration()))) {
                 stalled.add(entry.id());
             }
         }
-        return blockersOf(id, claim, running, stalled);
+        return stalled;
     }
 
-    /** @param stalled the holds, and the entries that wait for one, however indirectly */
     private List<Blocker> blockersOf(long id, Claim claim, List<RunningMigration> running, Set<Long> stalled) {
         var blockers = new ArrayList<Blocker>();
         for (RunningMigration other : running) {
@@ -44,9 +51,11 @@ public record MigrationQueue(List<QueuedMigration> entries) {
                             other.migration().id(), other.migration().author(), other.phase(), reason)));
         }
         for (QueuedMigration earlier : before(id)) {
-            claim.queuesBehind(earlier.claim(), stalled.contains(earlier.id()))
-                    .ifPresent(reason -> blockers.add(
-                            new Blocker(earlier.id(), earlier.submission().author(), Phase.QUEUED, reason)));
+            Optional<String> conflict = earlier.restart().isPresent()
+                    ? claim.queuesBehindRestart(earlier.claim(), stalled.contains(earlier.id()))
+                    : claim.queuesBehind(earlier.claim(), stalled.contains(earlier.id()));
+            conflict.ifPresent(reason ->
+                    blockers.add(new Blocker(earlier.id(), earlier.submission().author(), Phase.QUEUED, reason)));
         }
         return blockers;
     }
@@ -66,7 +75,12 @@ public record MigrationQueue(List<QueuedMigration> entries) {
                 entries.stream().filter(entry -> entry.id() != id).toList());
     }
 
+    /** Those that are to begin again are ahead of all others. */
     private List<QueuedMigration> before(long id) {
-        return entries.stream().filter(entry -> entry.id() < id).toList();
+        return find(id).flatMap(QueuedMigration::restart).isPresent()
+                ? List.of()
+                : entries.stream()
+                        .filter(entry -> entry.id() < id || entry.restart().isPresent())
+                        .toList();
     }
 }

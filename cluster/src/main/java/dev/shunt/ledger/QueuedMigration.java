@@ -3,10 +3,14 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
+import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,7 +26,37 @@ public record QueuedMigration(
         PlanRequest request,
         Optional<Expectation> expected,
         List<TableChange> tables,
-        Claim claim) {
+        Claim claim,
+        @Since(2) Optional<Restart> restart) {
+    /** One that has never begun. */
+    public QueuedMigration(
+            long id,
+            Submission submission,
+            PlanRequest request,
+            Optional<Expectation> expected,
+            List<TableChange> tables,
+            Claim claim) {
+        this(id, submission, request, expected, tables, claim, Optional.empty());
+    }
+
+    /** Its edits and losses of data have been allowed once, and nothing that overlaps it can edit the graph meanwhile. */
+    static QueuedMigration restarting(Migration migration, Restart restart) {
+        GraphVersion next = migration.plan().next();
+        var options = new PlanOptions(false, false, true, Optional.empty(), next.retainMillis(), migration.hold());
+        return new QueuedMigration(
+                migration.id(),
+                migration.submission(),
+                new PlanRequest(next.sources(), options, Optional.of(Edits.untracked(migration.edits())), true),
+                Optional.empty(),
+                migration.plan().tables(),
+                migration.claim(),
+                Optional.of(restart));
+    }
+
+    public QueuedMigration plannedAs(List<TableChange> nowTables, Claim nowClaim) {
+        return new QueuedMigration(id, submission, request, expected, nowTables, nowClaim, restart);
+    }
+
     /** DONE means that when its turn came, there was nothing left to do. */
     MigrationReport report(Phase phase, String detail, List<Blocker> blockers, long nowMillis) {
         return new MigrationReport(

@@ -4,10 +4,14 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
 import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Rebase;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A migration that has begun and not ended. The {@link Journal} has its phases, and decides when it passes between them. */
@@ -36,6 +40,22 @@ public record RunningMigration(
     /** A rebuild has stopped views on account of its plan, and cannot take another. */
     public boolean canBeReplanned() {
         return phase() == Phase.FILLING && !progress.finished() && standstill.isEmpty();
+    }
+
+    /** One that edits nothing only builds live views again, which the cluster begins anew by itself. */
+    public boolean canBeRequeued() {
+        return isInTransition() && !isUndoing() && !migration.edits().isEmpty();
+    }
+
+    /** The live stores that have missed writes on its account. */
+    List<StoreId> stoppedIn(Dataflow live) {
+        Map<StoreId, Store> during = rebase().transitionOver(live).storesById();
+        return live.stores().stream()
+                .filter(store -> standstill.isPresent()
+                        && store instanceof Store.Derived
+                        && !store.equals(during.get(store.id())))
+                .map(Store::id)
+                .toList();
     }
 
     boolean isBuilding() {

@@ -66,11 +66,7 @@ public record SetAsides(List<SetAside> all) {
 
     /** Plans a change that computes nothing from these stores. If there is no change, it builds their views again. */
     public Plan plan(Planner planner, Journal journal, List<SourceFile> desired, PlanOptions options) {
-        List<SetAside> read = withViewsIn(journal.live());
-        // A view that has failed may well fail again, and must not take with it those that only have to catch up.
-        boolean anyCatchingUp = read.stream().anyMatch(SetAside::isCatchingUp);
-        List<StoreId> rebuilt = read.stream()
-                .filter(group -> group.isCatchingUp() || !anyCatchingUp)
+        List<StoreId> rebuilt = nextToBuild(journal.live()).stream()
                 .flatMap(group -> group.stores().stream())
                 .toList();
         return new SetAsidePlanning(
@@ -78,6 +74,16 @@ public record SetAsides(List<SetAside> all) {
                         journal.live(),
                         all.stream().map(SetAside::stores).toList())
                 .plan(desired, options, journal.firstFreeNumber(), rebuilt);
+    }
+
+    /** The oldest group that is catching up, or else all that have failed. One that is too large must not take others with it. */
+    public List<SetAside> nextToBuild(GraphVersion live) {
+        List<SetAside> read = withViewsIn(live);
+        return read.stream()
+                .filter(SetAside::isCatchingUp)
+                .findFirst()
+                .map(List::of)
+                .orElse(read);
     }
 
     /** As reads see them: due when the migration that is building their views again is expected to end. */

@@ -86,6 +86,13 @@ public sealed interface Step {
     @Since(2)
     record Replan(Migration migration, int firstFreeNumber) implements Step {}
 
+    /**
+     * Frees a running migration's hidden state, puts it back in the queue under its number, and ends the generation. Views
+     * that it had stopped are set aside.
+     */
+    @Since(2)
+    record Requeue(long migration, String reason, long atMillis) implements Step {}
+
     /** The point of no return: the new catalog and dataflow replace the old. */
     record Swap(long migration, long atMillis) implements Step {}
 

@@ -87,7 +87,7 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final Map<ToCoordinator.FetchLayout, VersionLayout> layouts = new HashMap<>();
+    private final Map<LayoutCache.Name, VersionLayout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
     private final SortedSet<Long> openLoads = new TreeSet<>();
     private final LoadUploader uploader;
@@ -143,7 +143,7 @@ public final class EventDrivenGateway implements Worker.Readers {
     public CompletableFuture<Pinned> pin(FindFrontier request) {
         Pins.Asking asking = pins.beginAsking();
         return ask(ToCoordinator.FRONTIER, request)
-                .thenCompose(frontier -> layout(ToCoordinator.FetchLayout.of(frontier.publication()))
+                .thenCompose(frontier -> layout(LayoutCache.Name.of(frontier.publication()))
                         .thenApply(layout -> {
                             pins.pin(frontier.publication().epoch());
                             frontier.beforeLoad().ifPresent(before -> pins.pin(before.epoch()));
@@ -211,12 +211,12 @@ public final class EventDrivenGateway implements Worker.Readers {
                 });
     }
 
-    private CompletableFuture<VersionLayout> layout(ToCoordinator.FetchLayout version) {
+    private CompletableFuture<VersionLayout> layout(LayoutCache.Name version) {
         if (layouts.containsKey(version)) {
             return CompletableFuture.completedFuture(layouts.get(version));
         }
         VersionLayout known = lastLayout;
-        return ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.stamp(), version))
+        return ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.stamp(), version.request()))
                 .thenApply(bytes -> layouts.computeIfAbsent(
                         version,
                         _ -> lastLayout = known.with(Codec.decodeCompressed(bytes, VersionLayout.Edits.class))));

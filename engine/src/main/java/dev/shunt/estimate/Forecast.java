@@ -18,6 +18,10 @@ public record Forecast(Estimate estimate, Pacing pacing, double upkeepShare, dou
         return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;
     }
 
+    public Forecast with(Pacing other) {
+        return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, keptBytes);
+    }
+
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
         return new Forecast(estimate, Pacing.FREE, 0, 0, 0);

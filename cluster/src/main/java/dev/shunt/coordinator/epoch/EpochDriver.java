@@ -326,10 +326,13 @@ final class EpochDriver {
     /** A replay that has come to the point of a freeze is still short of a frontier that has the freeze. */
     private boolean reachesFrontier(Journal journal, boolean interim) {
         Publication frontier = interim ? term.ledger().latest() : term.state().published();
+        Journal now = term.state().journal();
+        // A freeze that has gone without a swap was that of a rebuild which begins again, and no epoch will have it.
+        boolean swappedSince =
+                journal.live().number() == frontier.version() && now.live().number() != frontier.version();
         boolean shortOfFreeze = frontier.freeze().isPresent()
                 && journal.freeze().isEmpty()
-                && (journal.live().number() == frontier.version()
-                        || term.state().journal().freeze().isPresent());
+                && (swappedSince || now.freeze().isPresent());
         return point.covers(frontier.point()) && !shortOfFreeze;
     }
 

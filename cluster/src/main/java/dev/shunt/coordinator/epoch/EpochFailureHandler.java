@@ -37,7 +37,7 @@ import org.slf4j.event.Level;
 
 /**
  * Sees to it that an epoch which failed is not simply run again, to fail in the same way. It tries in turn: shorter
- * epochs or smaller pieces, building in bulk what was to be patched, rolling back the migration whose stores are to blame,
+ * epochs or smaller pieces, building in bulk what was to be patched, restarting or rolling back the migration whose stores are to blame,
  * and setting the live ones aside.
  *
  * <p>A node that runs out of memory says afterwards which stores it was computing. Other faults blame no store. So if no epoch can finish while a migration waits, the
@@ -330,7 +330,9 @@ final class EpochFailureHandler {
         if (migrations.isEmpty()) {
             return setAside(stores, cause, reason);
         }
-        CompletableFuture<?> rolledBack = rollBack(migrations, plan -> couldNotBuild(stores, plan, reason));
+        CompletableFuture<?> rolledBack = Futures.all(migrations.stream()
+                .map(current -> term.append(giveWay(current, stores, cause, reason)))
+                .toList());
         // What a migration has added to a live store may be all that is wrong with it.
         Map<StoreId, Store> planned = journal.dataflow().storesById();
         List<StoreId> untouched = stores.stream()
@@ -339,6 +341,18 @@ final class EpochFailureHandler {
         return untouched.isEmpty()
                 ? rolledBack
                 : rolledBack.thenComposeAsync(_ -> setAside(untouched, cause, reason), term.loop());
+    }
+
+    /** A heavy write is no fault of the migration's, and a backfill from a later snapshot takes its rows in bulk. */
+    private Step giveWay(RunningMigration current, List<StoreId> stores, SetAside.Cause cause, String reason) {
+        long id = current.migration().id();
+        long now = term.loop().wallMillis();
+        Step again = new Step.Requeue(id, "it begins again, because " + reason, now);
+        return cause == SetAside.Cause.HEAVY_WRITE
+                        && current.canBeRequeued()
+                        && term.tooNew(again).isEmpty()
+                ? again
+                : new Step.RollBack(id, couldNotBuild(stores, current.plan(), reason), now);
     }
 
     /** The migrations that build or hold anything that depends on these stores. */

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,17 @@ public final class Admissions {
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
     private record Ruling(
-            Forecast forecast, List<Judge.Objection> objections, List<String> remedies, boolean patchesMostRows) {}
+            Forecast forecast, List<Judge.Objection> objections, List<String> remedies, boolean patchesMostRows) {
+        Ruling whateverTheTraffic() {
+            return new Ruling(
+                    forecast,
+                    objections.stream()
+                            .filter(objection -> !objection.dueToTraffic())
+                            .toList(),
+                    remedies,
+                    patchesMostRows);
+        }
+    }
 
     public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
@@ -236,13 +247,26 @@ public final class Admissions {
             return CompletableFuture.completedFuture(new Admission.Admitted(planned, Forecast.of(estimate)));
         }
         Candidate candidate = candidate(journal, plan, budgetOf(request));
+        UnaryOperator<Ruling> excuse =
+                isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
-                .thenCompose(first -> confirm(candidate, look, first))
+                .thenCompose(first -> confirm(candidate, look, excuse.apply(first)))
+                .thenApply(excuse)
                 .thenCompose(ruling -> secondCopy(journal, request, planned, ruling)
                         .thenCompose(cheaper -> cheaper.filter(
                                         copy -> blockers.apply(copy.planned()).isEmpty())
                                 .map(CompletableFuture::<Admission>completedFuture)
                                 .orElseGet(() -> conclude(journal, request, planned, ruling))));
+    }
+
+    /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
+    private boolean isOwed(Journal journal, PlanRequest request, PlannedChange planned) {
+        boolean mends =
+                planned.edits().isEmpty() && !term.ledger().setAside().all().isEmpty();
+        return (mends && budgetOf(request).isUnlimited())
+                || journal.queue().entries().stream()
+                        .anyMatch(entry ->
+                                entry.restart().isPresent() && entry.request().equals(request));
     }
 
     private CompletableFuture<Admission> conclude(

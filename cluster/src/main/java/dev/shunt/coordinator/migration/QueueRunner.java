@@ -26,26 +26,32 @@ public final class QueueRunner {
     private final Set<Long> starting = new HashSet<>();
     private Optional<Journal> reviewed = Optional.empty();
     private boolean wasLoading;
+    private final Restarts restarts;
+    private Set<Long> werePausing = Set.of();
 
     public QueueRunner(LeaderTerm term, Admissions admissions, Starter starter) {
         this.term = term;
         this.admissions = admissions;
         this.starter = starter;
+        restarts = new Restarts(term);
     }
 
     public void review() {
         Journal journal = term.state().journal();
         boolean loading = !journal.queue().entries().isEmpty() && term.ledger().hasUnpublishedLargeLoad();
-        if (reviewed.equals(Optional.of(journal)) && loading == wasLoading) {
+        Set<Long> pausing = restarts.pausing();
+        if (reviewed.equals(Optional.of(journal)) && loading == wasLoading && pausing.equals(werePausing)) {
             return;
         }
         wasLoading = loading;
+        werePausing = pausing;
         reviewed = Optional.of(journal);
         for (QueuedMigration entry : journal.queue().entries()) {
             if (journal.blockersOf(entry.id(), entry.claim()).isEmpty()
                     && term.ledger()
                             .loadInTheWayOf(entry.claim(), entry.request())
                             .isEmpty()
+                    && !pausing.contains(entry.id())
                     && starting.add(entry.id())) {
                 term.afterwards(starter.untilDecided(() -> attempt(entry.id())), () -> {
                     starting.remove(entry.id());
@@ -58,7 +64,7 @@ public final class QueueRunner {
     private CompletableFuture<Optional<Starter.Result>> attempt(long id) {
         Journal journal = term.state().journal();
         Optional<QueuedMigration> queued = journal.queue().find(id);
-        if (queued.isEmpty()) {
+        if (queued.isEmpty() || restarts.pausing().contains(id)) {
             return CompletableFuture.completedFuture(Optional.of(new Starter.Result.Applied()));
         }
         return admissions
@@ -73,13 +79,8 @@ public final class QueueRunner {
             case Admission.Refused(Problem problem) -> refusal(entry.id(), problem.message());
             case Admission.MustWait(PlannedChange planned, var _) ->
                 refusalOfLosses(entry, planned, journal)
-                        .orElseGet(() -> new Step.Enqueue(new QueuedMigration(
-                                entry.id(),
-                                entry.submission(),
-                                entry.request(),
-                                entry.expected(),
-                                planned.plan().tables(),
-                                planned.claim())));
+                        .orElseGet(() ->
+                                new Step.Enqueue(entry.plannedAs(planned.plan().tables(), planned.claim())));
             case Admission.Admitted(PlannedChange planned, Forecast _)
             when planned.plan().tables().isEmpty() ->
                 new Step.Dequeue(entry.id(), Phase.DONE, "", term.loop().wallMillis());
@@ -93,14 +94,16 @@ public final class QueueRunner {
                                 entry.id(),
                                 entry.submission(),
                                 entry.request(),
-                                admitted,
+                                restarts.paced(entry, admitted),
                                 journal,
                                 term.loop().wallMillis()));
         };
     }
 
     private Optional<Step> refusalOfLosses(QueuedMigration entry, PlannedChange planned, Journal journal) {
-        return UnseenLosses.of(entry, journal.live(), planned.plan().next()).map(why -> refusal(entry.id(), why));
+        return UnseenLosses.of(entry, journal.live(), planned.plan().next())
+                .filter(_ -> entry.restart().isEmpty())
+                .map(why -> refusal(entry.id(), why));
     }
 
     private CompletableFuture<Starter.Result> record(long id, Step step) {
@@ -111,7 +114,17 @@ public final class QueueRunner {
     }
 
     private Step refusal(long id, String why) {
-        return new Step.Dequeue(id, Phase.REFUSED, why, term.loop().wallMillis());
+        boolean hadBegun = term.state()
+                .journal()
+                .queue()
+                .find(id)
+                .flatMap(QueuedMigration::restart)
+                .isPresent();
+        return new Step.Dequeue(
+                id,
+                hadBegun ? Phase.ROLLED_BACK : Phase.REFUSED,
+                why,
+                term.loop().wallMillis());
     }
 
     /** Trouble with the cluster passes. A bug would be met again for ever, with others queued behind. */

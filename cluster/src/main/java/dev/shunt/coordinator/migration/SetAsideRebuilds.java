@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -31,8 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds the views that are set aside again, by applying the live graph as a person would. Views that are catching up
- * are tried at once. Failed ones are tried after further writes, which may have mended the rows, and ever more seldom.
+ * are tried at once, a group at a time. Failed ones are tried after further writes, which may have mended the rows, and ever more seldom.
  * A person's edit that overlaps such a rebuild goes first: the rebuild is rolled back, and starts again afterwards.
+ * With a hold it is the other way round.
  */
 public final class SetAsideRebuilds {
     /** Tells these rebuilds from people's migrations, so no client may use it. */
@@ -49,6 +51,7 @@ public final class SetAsideRebuilds {
     private final SemanticsKeeper semantics;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
     private int attempts;
+    private long wereCatchingUp;
     private int requestsUnderWay;
     private Duration idleSince;
 
@@ -70,6 +73,11 @@ public final class SetAsideRebuilds {
     public void review(boolean serving) {
         Journal journal = term.state().journal();
         SetAsides setAside = term.ledger().setAside();
+        long catchingUp = setAside.all().stream().filter(SetAside::isCatchingUp).count();
+        if (catchingUp > 0 && catchingUp < wereCatchingUp) {
+            attempts = 0;
+        }
+        wereCatchingUp = catchingUp;
         if (setAside.all().isEmpty()) {
             attempts = 0;
             triedAt = term.state().published().point();
@@ -86,6 +94,10 @@ public final class SetAsideRebuilds {
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
         own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal));
+        if (requestsUnderWay == 0
+                && setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp)) {
+            holdInTheWay(journal).ifPresent(this::putBehind);
+        }
         if (setAside.all().isEmpty()
                 || own.isPresent()
                 || journal.queue().entries().stream().anyMatch(queued -> isOwn(queued.submission()))
@@ -94,7 +106,7 @@ public final class SetAsideRebuilds {
                 || requestsUnderWay > 0) {
             idleSince = term.loop().now();
         } else if (serving && isDue(setAside.all())) {
-            begin(journal, setAside.withViewsIn(journal.live()));
+            begin(journal, setAside.nextToBuild(journal.live()));
         }
     }
 
@@ -114,8 +126,34 @@ public final class SetAsideRebuilds {
                 .following(journal.revision());
     }
 
+    private static Optional<RunningMigration> holdInTheWay(Journal journal) {
+        return journal.queue().entries().stream()
+                .filter(queued -> isOwn(queued.submission()))
+                .map(queued -> queued.claim().footprint())
+                .flatMap(own -> journal.running().stream()
+                        .filter(running ->
+                                own.overlapWith(running.migration().footprint()).isPresent()))
+                .filter(running -> running.migration().hold() && !running.swapped())
+                .findFirst();
+    }
+
+    /** Live views are promised to be fresh, and a hold may last for weeks. */
+    private void putBehind(RunningMigration hold) {
+        long id = hold.migration().id();
+        long now = term.loop().wallMillis();
+        String reason = "views that were set aside had to be built first";
+        Step step = new Step.Requeue(id, "it begins again, because " + reason, now);
+        if (!hold.canBeRequeued() || term.tooNew(step).isPresent()) {
+            step = new Step.RollBack(id, reason + "; apply it again", now);
+        }
+        requestsUnderWay++;
+        term.afterwards(term.append(step), () -> requestsUnderWay--);
+    }
+
     private void makeWay(RunningMigration rebuild, Journal journal) {
+        Set<Long> awaitingPeople = journal.awaitingPeople();
         journal.queue().entries().stream()
+                .filter(queued -> !awaitingPeople.contains(queued.id()))
                 .filter(queued -> !rebuild.swapped()
                         && !queued.claim().footprint().edited().isEmpty())
                 .filter(queued -> queued.claim()
@@ -135,16 +173,25 @@ public final class SetAsideRebuilds {
                 });
     }
 
-    /** Whether somebody's migration, running or queued, changes one of those views. It will build or drop them itself. */
+    /** Whether somebody's migration, running or queued, changes one of those views. It will build or drop them itself, unless it waits for a person. */
     private static boolean isAboutToBeReplaced(SetAsides setAside, Journal journal) {
         List<String> views = setAside.all().stream()
                 .flatMap(
                         group -> Downstream.views(group.stores(), journal.live().catalog()).stream())
                 .toList();
+        if (views.isEmpty()) {
+            return false;
+        }
+        // Views that have failed are tried again and again, which is not worth a hold's work.
+        Set<Long> awaitingPeople =
+                setAside.all().stream().anyMatch(SetAside::isCatchingUp) ? journal.awaitingPeople() : Set.of();
         return Stream.concat(
                         journal.running().stream()
+                                .filter(running -> !awaitingPeople.contains(
+                                        running.migration().id()))
                                 .map(running -> running.migration().footprint()),
                         journal.queue().entries().stream()
+                                .filter(queued -> !awaitingPeople.contains(queued.id()))
                                 .map(queued -> queued.claim().footprint()))
                 .anyMatch(footprint -> !Collections.disjoint(footprint.changed(), views));
     }

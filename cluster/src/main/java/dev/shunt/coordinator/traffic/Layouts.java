@@ -35,6 +35,7 @@ public final class Layouts {
 
     private record Issued(
             VersionLayout.Stamp stamp,
+            List<Integer> plans,
             CompletableFuture<VersionLayout> layout,
             Map<VersionLayout.Stamp, CompletableFuture<byte[]>> editsSince) {}
 
@@ -73,7 +74,8 @@ public final class Layouts {
     private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
         List<RunningMigration> held = journal.running().stream()
-                .filter(running -> request.held().contains(running.migration().id()))
+                .filter(running -> request.held().contains(running.migration().id())
+                        && running.progress().finished())
                 .toList();
         if (held.size() < request.held().size()) {
             // Without it, its views would be read in the schema held as they were before it.
@@ -82,7 +84,10 @@ public final class Layouts {
         var name = new FetchLayout(
                 request.version(),
                 held.stream().map(running -> running.migration().id()).toList());
-        if (issued.containsKey(name)) {
+        // A hold that has begun again has other stores under the same name.
+        List<Integer> plans =
+                held.stream().map(running -> running.plan().nextFreeNumber()).toList();
+        if (issued.containsKey(name) && issued.get(name).plans.equals(plans)) {
             return issued.get(name);
         }
         GraphVersion graph = graph(name.version());
@@ -99,7 +104,7 @@ public final class Layouts {
         issued.keySet()
                 .removeIf(kept -> kept.version() < journal.live().number() - 1
                         || (!held.isEmpty() && !kept.held().isEmpty()));
-        issued.put(name, new Issued(stamp, layout, new HashMap<>()));
+        issued.put(name, new Issued(stamp, plans, layout, new HashMap<>()));
         return issued.get(name);
     }
 }

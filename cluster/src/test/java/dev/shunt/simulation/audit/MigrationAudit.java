@@ -45,8 +45,8 @@ public final class MigrationAudit implements Observer {
     private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
     private final Set<Long> begun = new HashSet<>();
 
-    /** Those that were rolled back because a write was too much for a store that they built on. */
-    private final Set<Long> overwhelmed = new HashSet<>();
+    /** Those that have had to begin again. */
+    private final Set<Long> restarting = new HashSet<>();
 
     /** Those that had nothing left to do when they came out of the queue. */
     private final Set<Long> foundLive = new HashSet<>();
@@ -103,7 +103,7 @@ public final class MigrationAudit implements Observer {
     boolean isUndisturbed(long migration) {
         return awaitingPromotion.contains(migration)
                 && !cancelled.contains(migration)
-                && !overwhelmed.contains(migration);
+                && !restarting.contains(migration);
     }
 
     /** Nothing has been written yet to the tables and columns that they add. */
@@ -211,8 +211,9 @@ public final class MigrationAudit implements Observer {
                 }
                 if (migration.hold()) {
                     world.check(migration.plan().rebuild().isEmpty(), "a hold stops views");
-                    awaitingPromotion.add(migration.id());
-                    holds.add(migration.id());
+                    if (holds.add(migration.id())) {
+                        awaitingPromotion.add(migration.id());
+                    }
                 }
                 if (migration.plan().rebuild().isPresent()) {
                     rebuilds.add(migration.id());
@@ -236,16 +237,23 @@ public final class MigrationAudit implements Observer {
             case Step.RollBack step -> {
                 world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
                 rolledBack.add(step.migration());
-                if (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE) && isAboutSettingAside(step)) {
-                    overwhelmed.add(step.migration());
-                }
                 world.check(
                         cancelled.contains(step.migration())
-                                || overwhelmed.contains(step.migration())
+                                || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
+                                        && edited.get(step.migration()).isEmpty()
+                                        && isAboutSettingAside(step))
                                 || isOwnRebuildMakingWay(step)
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
+            }
+            case Step.Requeue step -> {
+                world.count("migration: begins again");
+                world.check(
+                        anySetAside || expectedCauses.contains(SetAside.Cause.HEAVY_WRITE), "%s without cause", step);
+                begun.remove(step.migration());
+                restarting.add(step.migration());
+                anySetAside |= rebuilds.remove(step.migration());
             }
             case Step.SetAsideStores step -> {
                 world.check(expectedCauses.contains(step.cause()), "%s without cause", step);

@@ -12,6 +12,7 @@ import dev.shunt.admin.MigrationApi.Watch;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.Status;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
@@ -29,6 +30,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,15 @@ public final class Operator {
                         new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(folder.sources()))));
         return apply(ApplyRequest.of(plan, audit.requestingOnly(feature), "colleague"))
                 .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
+    }
+
+    /** Adds a view to the plain graph. The model does not know it, so nobody may read it. */
+    public CompletableFuture<MigrationReport> addView(String name, String query) {
+        var sources = new ArrayList<>(Definition.PLAIN.sources());
+        sources.add(new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query)));
+        var plan = new PlanRequest(sources, new PlanOptions(false, false, false, Optional.empty()));
+        return apply(ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), "operator"))
+                .thenCompose(reply -> follow(reply.migration().orElseThrow(() -> new AssertionError(reply))));
     }
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {

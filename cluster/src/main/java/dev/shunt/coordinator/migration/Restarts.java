@@ -1,0 +1,81 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.SetAside;
+import dev.shunt.estimate.Pacing;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Restart;
+import dev.shunt.planner.Downstream;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Says when, and at what pace, the migrations that were put back in the queue begin again. */
+final class Restarts {
+    /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom. */
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
+
+    private static final int MOST_DOUBLINGS = 6;
+
+    private record Latest(Restart restart, int earlier, Duration noticedAt) {}
+
+    private final LeaderTerm term;
+    private final Map<Long, Latest> latest = new HashMap<>();
+
+    Restarts(LeaderTerm term) {
+        this.term = term;
+    }
+
+    /** Those that must not begin yet. */
+    Set<Long> pausing() {
+        Journal journal = term.state().journal();
+        latest.keySet()
+                .removeIf(id -> journal.running(id).isEmpty()
+                        && journal.queue().find(id).isEmpty());
+        var pausing = new HashSet<Long>();
+        for (QueuedMigration entry : journal.queue().entries()) {
+            if (entry.restart().isPresent() && !isDue(entry, entry.restart().get())) {
+                pausing.add(entry.id());
+            }
+        }
+        return pausing;
+    }
+
+    /** It keeps its share of the cluster, unless readers wait for it: the cluster builds views that are set aside at full pace. */
+    Admission.Admitted paced(QueuedMigration entry, Admission.Admitted admitted) {
+        if (entry.restart().isEmpty()
+                || !Collections.disjoint(admitted.planned().claim().footprint().changed(), viewsCatchingUp())) {
+            return admitted;
+        }
+        var pacing = new Pacing(
+                admitted.forecast().pacing().surcharges(), entry.restart().get().allowedRowsPerSecond());
+        return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
+    }
+
+    private boolean isDue(QueuedMigration entry, Restart restart) {
+        Latest last = latest.get(entry.id());
+        if (last == null || !last.restart.equals(restart)) {
+            last = new Latest(
+                    restart, last == null ? 0 : last.earlier + 1, term.loop().now());
+            latest.put(entry.id(), last);
+        }
+        Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(last.earlier, MOST_DOUBLINGS));
+        return term.loop().since(last.noticedAt).compareTo(pause) >= 0
+                && restart.canBeginAt(term.state().published())
+                && (!entry.submission().hold() || viewsCatchingUp().isEmpty());
+    }
+
+    private List<String> viewsCatchingUp() {
+        return term.ledger().setAside().all().stream()
+                .filter(SetAside::isCatchingUp)
+                .flatMap(group -> Downstream.views(
+                        group.stores(), term.state().journal().live().catalog())
+                        .stream())
+                .toList();
+    }
+}

@@ -1,0 +1,20 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.protocol.Publication;
+import java.util.Optional;
+
+/**
+ * Marks a queued migration that had begun, and has lost what it built. It was admitted, so it begins again.
+ *
+ * @param reason for people
+ * @param after the end of the log then. It holds any write that was too much for the migration's stores
+ * @param generation the first in which the shards have nothing of the earlier plan
+ * @param allowedRowsPerSecond its share of the cluster, if it had one
+ */
+public record Restart(String reason, CommitPoint after, long generation, Optional<Double> allowedRowsPerSecond) {
+    /** Any earlier, the new stores would meet that write as a change again, or the frontier would still call it built. */
+    public boolean canBeginAt(Publication frontier) {
+        return frontier.epoch().generation() >= generation && frontier.point().covers(after);
+    }
+}

@@ -1,0 +1,234 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A heavy write ends no migration and no hold, and no hold keeps a view that is set aside from being built again. */
+class RestartsTest implements Observer {
+    private final List<Step> steps = new ArrayList<>();
+    private Rehearsal rehearsal;
+    private SimulatedCluster cluster;
+    private World world;
+    private Predicate<StoreId> overwhelmed = _ -> false;
+    private boolean hasOnlyAPiece;
+
+    @ParameterizedTest
+    @EnumSource(names = {"METADATA", "IN_PLACE", "FORK", "GREEN"})
+    void aViewIsBuiltAgainBeneathAHold(Change change) {
+        start(change);
+        long hold = hold(change);
+
+        overwhelmLive("by_customer");
+
+        world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
+        world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
+        readAndPromote(hold);
+    }
+
+    @Test
+    void anEditThatWaitsForTheHoldKeepsNoViewSetAsideAndStaysBehindIt() {
+        start(Change.METADATA);
+        long hold = hold(Change.METADATA);
+        MigrationReport waiting = rehearsal.await(cluster.operator.edit(Feature.OTHER_KEY));
+
+        overwhelmLive("by_customer");
+
+        world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
+        world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
+        awaitHeld(hold);
+        assertThat(journal().queue().find(waiting.id())).isPresent();
+        rehearsal.await(cluster.operator.cancel(hold));
+        assertThat(rehearsal.await(cluster.operator.follow(waiting)).phase()).isEqualTo(Phase.DONE);
+        settle();
+    }
+
+    /** The version stays the same, so every gateway must notice that the hold has other stores. */
+    @Test
+    void aHoldOutlastsAWriteThatIsTooMuchForItAlone() {
+        start(Change.GREEN);
+        long hold = hold(Change.GREEN);
+        long version = journal().live().number();
+
+        overwhelmed =
+                journal().running(hold).orElseThrow().migration().footprint().addedStores()::contains;
+        write();
+
+        world.runUntil(
+                "the hold give way",
+                Calm.PATIENCE,
+                () -> journal().running(hold).isEmpty());
+        awaitHeld(hold);
+        assertThat(journal().live().number()).isEqualTo(version);
+        readAndPromote(hold);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IN_PLACE", "FORK", "REBUILD"})
+    void aMigrationOutlastsAHeavyWrite(Change change) {
+        start(change);
+        MigrationReport begun = beginAndOverwhelm(change);
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(steps).anyMatch(Step.Requeue.class::isInstance);
+        settle();
+    }
+
+    @Test
+    void theNextCoordinatorBeginsItAgain() {
+        start(Change.REBUILD);
+        MigrationReport begun = beginAndOverwhelm(Change.REBUILD);
+
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+        settle();
+    }
+
+    @Test
+    void theViewsThatARebuildHadStoppedReturnIfItIsCancelledInTheQueue() {
+        start(Change.REBUILD);
+        MigrationReport begun = beginAndOverwhelm(Change.REBUILD);
+
+        assertThat(rehearsal.await(cluster.operator.cancel(begun.id())).phase()).isEqualTo(Phase.ROLLED_BACK);
+
+        world.runUntil("the views' return", Calm.PATIENCE, () -> setAside().isEmpty());
+        settle();
+    }
+
+    @Override
+    public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+        if (request instanceof ToWorker.RunEpoch order) {
+            hasOnlyAPiece = order.builds().advances()
+                    && order.limit().ordinarySteps()
+                            <= WorkLimit.of(0, order.builds().changeRows() * 2, 0)
+                                    .ordinarySteps();
+        }
+    }
+
+    @Override
+    public void writing(int space) {
+        if (overwhelmed.test(new StoreId(space))) {
+            EpochGuard.countEntries(1L << 40, 0);
+        }
+    }
+
+    @Override
+    public void committed(Commit commit) {
+        if (commit.verdict().applied()) {
+            steps.add(commit.entry().step());
+            if (commit.entry().step() instanceof Step.SetAsideStores) {
+                overwhelmed = _ -> false;
+            }
+        }
+    }
+
+    private void start(Change change) {
+        rehearsal = change.rehearsal(1);
+        cluster = rehearsal.cluster;
+        world = rehearsal.world;
+        world.watch(this);
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+    }
+
+    /** The writes are too much for what it builds or builds on, and its own work is not. */
+    private MigrationReport beginAndOverwhelm(Change change) {
+        var begun = cluster.operator.begin(change.target());
+        world.runUntil(
+                "its beginning", Calm.PATIENCE, () -> !journal().running().isEmpty());
+        if (change == Change.REBUILD) {
+            world.runUntil(
+                    "a frontier with its freeze",
+                    Calm.PATIENCE,
+                    () -> cluster.state().published().freeze().isPresent());
+        }
+        var footprint = rehearsal.migration().footprint();
+        overwhelmed = store -> !hasOnlyAPiece && !journal().running().isEmpty() && footprint.owns(store);
+        var _ = cluster.operator.writeSome(cluster.rows);
+        world.runUntil("it give way", Calm.PATIENCE, () -> journal().running().isEmpty());
+        overwhelmed = _ -> false;
+        return rehearsal.await(begun).orElseThrow();
+    }
+
+    private void overwhelmLive(String view) {
+        overwhelmed = journal().live().catalog().relations().get(view).stores().toList()::contains;
+        write();
+    }
+
+    private void write() {
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+    }
+
+    private long hold(Change change) {
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        long hold = rehearsal
+                .await(cluster.operator.begin(change.target(), options))
+                .orElseThrow()
+                .id();
+        awaitHeld(hold);
+        readHeld(hold);
+        return hold;
+    }
+
+    private void awaitHeld(long hold) {
+        world.runUntil(
+                "the hold",
+                Calm.PATIENCE,
+                () -> journal().running(hold).map(RunningMigration::phase).equals(Optional.of(Phase.HELD)));
+    }
+
+    /** The audits judge the rows. */
+    private void readHeld(long hold) {
+        cluster.nodes().forEach(node -> {
+            Client.Reading read = rehearsal.await(cluster.member(node).client().read(true, Duration.ZERO, _ -> true));
+            assertThat(read.publication().held()).containsExactly(hold);
+        });
+    }
+
+    private void readAndPromote(long hold) {
+        awaitHeld(hold);
+        readHeld(hold);
+        assertThat(rehearsal.await(cluster.operator.promote(hold)).phase()).isEqualTo(Phase.DONE);
+        settle();
+    }
+
+    private void settle() {
+        world.runFor(ofSeconds(2));
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
+    private Journal journal() {
+        return cluster.state().journal();
+    }
+
+    private List<SetAside> setAside() {
+        return cluster.log.witness().setAside().all();
+    }
+}

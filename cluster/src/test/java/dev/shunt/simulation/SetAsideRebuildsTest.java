@@ -1,0 +1,139 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.StatusApi;
+import dev.shunt.change.Phase;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.simulation.world.World;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only a view's own size keeps the cluster from building it again. */
+class SetAsideRebuildsTest {
+    private final Rehearsal rehearsal = new Rehearsal(1);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+    private final World world = rehearsal.world;
+
+    @BeforeEach
+    void stopReadersOfEveryView() {
+        cluster.traffic.stop();
+        world.runFor(ofSeconds(5));
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE, SetAside.Cause.TOO_LARGE);
+    }
+
+    @Test
+    void aRowOnWhichAReaderFailsIsNoObstacle() {
+        add("SELECT buyer, 100 / (total - 1000000) AS odds FROM by_customer");
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(777, 1_000_000, 2), 1))));
+        world.runFor(ofSeconds(2));
+        assertThat(cluster.state().published().failures()).isNotEmpty();
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(20));
+
+        assertThat(status().setAside()).isEmpty();
+        assertThat(cluster.state().published().failures()).isNotEmpty();
+    }
+
+    /** The samples make each written row seem to have very many partners, as one hot key does. */
+    @Test
+    void norIsAGuessThatItCouldNotBeKeptFresh() {
+        add(
+                "SELECT a.id, sum(a.amount * b.amount % 7) AS weight FROM orders a JOIN orders b USING (customer) GROUP BY a.id");
+        enlargeSamples(_ -> true, 100_000);
+
+        setAside("extra");
+        for (int write = 0; write < 200; write++) {
+            rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, write, 2), 1))));
+            world.runFor(ofMillis(20));
+            assertThat(cluster.log.witness().setAside().all()).allMatch(SetAside::isCatchingUp);
+        }
+
+        world.runUntil(
+                "its return",
+                Calm.PATIENCE,
+                () -> cluster.log.witness().setAside().all().isEmpty());
+    }
+
+    @Test
+    void norIsAnotherViewThatIsTooLarge() {
+        add("""
+                SELECT id * 2 AS k, count(*) AS n FROM orders GROUP BY id * 2;
+                CREATE MATERIALIZED VIEW totals AS SELECT region, count(*) AS n FROM customers GROUP BY region""");
+        enlargeSamples(catalog().tables().get("orders").store().id()::equals, 1e18);
+
+        setAside("extra");
+        setAside("totals");
+        world.runFor(ofSeconds(30));
+
+        assertThat(status().setAside()).singleElement().satisfies(group -> {
+            assertThat(group.views()).containsExactly("extra");
+            assertThat(group.failed()).isTrue();
+        });
+    }
+
+    private void add(String query) {
+        assertThat(rehearsal.await(cluster.operator.addView("extra", query)).phase())
+                .isEqualTo(Phase.DONE);
+    }
+
+    private void setAside(String view) {
+        List<StoreId> stores = catalog().relations().get(view).stores().toList();
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.SetAsideStores(stores, SetAside.Cause.HEAVY_WRITE, "of a write", 0)));
+        world.runUntil(
+                "it set aside",
+                Calm.PATIENCE,
+                () -> cluster.log.witness().setAside().all().stream()
+                        .anyMatch(group -> group.stores().containsAll(stores)));
+    }
+
+    private void enlargeSamples(Predicate<StoreId> stores, double times) {
+        world.watch(new Observer() {
+            @Override
+            @SuppressWarnings("unchecked") // That is the reply to such a request.
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.TakeSamples) {
+                    var samples = (CompletableFuture<ToWorker.Samples>) reply;
+                    var _ = samples.thenAccept(taken -> samples.obtrudeValue(enlarged(taken, stores, times)));
+                }
+            }
+        });
+    }
+
+    private static ToWorker.Samples enlarged(ToWorker.Samples taken, Predicate<StoreId> stores, double times) {
+        var shards = new LinkedHashMap<>(taken.shards());
+        shards.replaceAll((_, byStore) -> {
+            var scaled = new LinkedHashMap<StoreId, List<EntryRun>>(byStore);
+            scaled.replaceAll((store, runs) -> runs.stream()
+                    .map(run -> run.scaled(stores.test(store) ? times : 1))
+                    .toList());
+            return scaled;
+        });
+        return new ToWorker.Samples(shards);
+    }
+
+    private Catalog catalog() {
+        return cluster.state().journal().live().catalog();
+    }
+
+    private StatusApi.Status status() {
+        return rehearsal.await(cluster.operator.status());
+    }
+}
