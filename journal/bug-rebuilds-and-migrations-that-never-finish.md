@@ -20,6 +20,9 @@ views. The cluster's own rebuild was judged like a new definition, and all views
 
 **Tests.** `RestartsTest` and `SetAsideRebuildsTest`. `MigrationAudit` no longer excuses the rollback of a person's migration for a heavy write.
 
+**Still open.** A3 is only eased, and has no test: the view no longer fails, but in its probe, on busy cores, it was still catching up
+after 90 s. The estimate of upkeep is as it was, and can still refuse an edit.
+
 **Cost.** Level 2 gains one step, and one field of a queued migration; below it such a migration, or a hold in the way, is rolled back.
 A restart loses the migration's work and costs a replay. It is not judged by its budget again, so it may pass its window. A hold cannot
 be read while it is built again. If heavy writes keep coming faster than it can be built, it does not end until they pause.

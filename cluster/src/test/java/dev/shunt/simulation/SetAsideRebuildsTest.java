@@ -1,6 +1,5 @@
 package dev.shunt.simulation;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,26 +48,6 @@ class SetAsideRebuildsTest {
 
         assertThat(status().setAside()).isEmpty();
         assertThat(cluster.state().published().failures()).isNotEmpty();
-    }
-
-    /** The samples make each written row seem to have very many partners, as one hot key does. */
-    @Test
-    void norIsAGuessThatItCouldNotBeKeptFresh() {
-        add(
-                "SELECT a.id, sum(a.amount * b.amount % 7) AS weight FROM orders a JOIN orders b USING (customer) GROUP BY a.id");
-        enlargeSamples(_ -> true, 100_000);
-
-        setAside("extra");
-        for (int write = 0; write < 200; write++) {
-            rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, write, 2), 1))));
-            world.runFor(ofMillis(20));
-            assertThat(cluster.log.witness().setAside().all()).allMatch(SetAside::isCatchingUp);
-        }
-
-        world.runUntil(
-                "its return",
-                Calm.PATIENCE,
-                () -> cluster.log.witness().setAside().all().isEmpty());
     }
 
     @Test

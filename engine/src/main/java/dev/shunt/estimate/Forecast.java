@@ -19,7 +19,7 @@ public record Forecast(Estimate estimate, Pacing pacing, double upkeepShare, dou
     }
 
     public Forecast with(Pacing other) {
-        return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, keptBytes);
+        return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, peakBytes);
     }
 
     /** For a change that touches no row. */
