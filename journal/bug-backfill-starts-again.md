@@ -30,6 +30,9 @@ pause in. Resumed backfills do not share scans. If the coordinator dies, `histor
 **Tests.** `KnownMigrationBugsTest.aLongScanOutlivesTheLogAndACrashCostsLittleOfIt` has its old assertion back. `ResumeTest` strikes each step of a
 range in the simulation, and so do the random storms. `ResumedBackfillTest` resumes each kind of scan over many blocks, and `ScenarioTest` each golden plan.
 
+A ranking could at first pause only where a batch happened to end with a partition, so one with partitions of 47 rows was repeated whole. A batch that
+begins within a partition now ends with it (`ResumedScanTest`). That class and `ResumeTest` show the partition, `FedValues` and `history` as expected failures.
+
 **Cost.** While a backfill runs, a write to one of its sources also copies the old entry to the fork. A backfill of over a second writes its shuffled rows
 to all replicas, until it is attached, and the bound on disk has a term for that. Scans stand still for up to a ninth of their time, and there are more checkpoints.
 At feature level 2, `BuildOrder` and `BuildStatus` have one more component, and the space of backfills has a second kind of record. A later release

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new generation keeps what a backfill has finished. The audits compare every read with the model throughout. */
 class ResumeTest {
@@ -122,6 +123,52 @@ class ResumeTest {
         long redone = redone(struck.migrate(Change.IN_PLACE.target()));
 
         assertThat(redone).isPositive().isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+    }
+
+    /** The next coordinator has only the journal to go by. A checkpoint in the midst of a range counts rows that it does not keep. */
+    @Test
+    void historyCountsTheRowsOfACheckpointThatABlackoutMadeABackfillReadAgain() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        long once = scanned(calm.migrate(Change.IN_PLACE.target()));
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        CompletableFuture<Optional<MigrationReport>> migration =
+                struck.cluster.operator.migrate(Change.IN_PLACE.target());
+        struck.world.runUntil("a checkpoint during the scan", Calm.PATIENCE, () -> struck.rowsSaved() > 0);
+        for (var node : struck.cluster.nodes()) {
+            struck.cluster.cutPower(node);
+            struck.world.after(ofMillis(500), () -> struck.cluster.revive(node));
+        }
+
+        MigrationReport report = struck.await(migration).orElseThrow();
+
+        assertThat(redone(report)).isPositive().isEqualTo(scanned(report) - once);
+    }
+
+    @Test
+    @ExpectedToFail("A12: if the coordinator dies, history misses the redone rows that no checkpoint had counted")
+    void historyCountsTheRowsThatWereReadAgainAfterTheCoordinatorDied() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        calm.migrate(Change.IN_PLACE.target());
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        afterARecordedRange(
+                struck,
+                () -> Ambush.lay(
+                        struck.cluster,
+                        MigrationStep.CUT,
+                        Ambush.Moment.BEFORE,
+                        caught -> EveryStepTest.strike(struck, Fault.COORDINATOR_CRASHES_BEFORE, caught)));
+
+        long redone = redone(struck.migrate(Change.IN_PLACE.target()));
+
+        assertThat(redone).isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+    }
+
+    private static long scanned(MigrationReport report) {
+        return report.work().stream().mapToLong(TableWork::rowsRead).sum();
     }
 
     private static long redone(MigrationReport report) {

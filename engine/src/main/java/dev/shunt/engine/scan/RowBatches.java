@@ -27,9 +27,10 @@ final class RowBatches extends StoreScan {
         return hasRow ? rows.position() : null;
     }
 
+    /** A batch that begins within a partition ends with it, or a place to pause in would come only by chance. */
     @Override
     Batch next() {
-        return nextThrough(null);
+        return nextThrough(Arrays.equals(position(), lastGiven) ? lastGiven : null);
     }
 
     /** The next rows whose positions are at most {@code last}, which is null for the end. Null if there is none. */

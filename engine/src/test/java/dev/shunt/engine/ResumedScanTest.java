@@ -1,0 +1,96 @@
+package dev.shunt.engine;
+
+import static dev.shunt.engine.Flows.FACTS;
+import static dev.shunt.engine.Flows.assertMatchesOracle;
+import static dev.shunt.engine.Flows.column;
+import static dev.shunt.engine.Flows.columns;
+import static dev.shunt.engine.Flows.dataflow;
+import static dev.shunt.engine.Flows.each;
+import static dev.shunt.engine.Flows.flow;
+import static dev.shunt.engine.Flows.groups;
+import static dev.shunt.engine.Flows.row;
+import static dev.shunt.engine.Flows.stored;
+import static dev.shunt.engine.Flows.sums;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.testing.EngineRig;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** How much of a scan a new generation repeats, by the kind of its source. */
+class ResumedScanTest {
+    private static final int ROWS = 2_000;
+    private static final int PIECE = 50;
+    private static final Store RANKS = new Store.Ranking(
+            new StoreId(3),
+            1,
+            RankKind.ROW_NUMBER,
+            List.of(new SortKey(column(1), true, false)),
+            OptionalLong.empty(),
+            List.of(new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(), OptionalInt.empty())),
+            Optional.empty());
+    private static final Store.Groups MAXIMA = groups(3, stored(FACTS), column(1), Accumulator.Kind.MAXIMUM, column(2));
+
+    /** A scan must be able to pause between two partitions, whether or not a piece happens to end there. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 47, 131})
+    void aRankingOfSmallPartitionsGoesOnWhereItWas(int partitionRows) {
+        assertThat(rowsReadAgain(RANKS, stored(RANKS), partitionRows)).isLessThan(ROWS / 4);
+    }
+
+    @Test
+    @ExpectedToFail("K14: the scan of one partition of a ranking has no place to pause in, and is repeated whole")
+    void aRankingOfOnePartitionGoesOnWhereItWas() {
+        assertThat(rowsReadAgain(RANKS, stored(RANKS), ROWS)).isLessThan(ROWS / 4);
+    }
+
+    @Test
+    @ExpectedToFail("K14: a shard's scan of the values of a MIN or MAX has no place to pause in, and is repeated whole")
+    void theValuesOfAMaximumGoOnWhereTheyWere() {
+        var values = new Source.FedValues(
+                MAXIMA.id(), MAXIMA.accumulators().getLast().id());
+
+        assertThat(rowsReadAgain(MAXIMA, values, 10)).isLessThan(ROWS / 4);
+    }
+
+    /** The generation ends when half of the rows have been read, and every epoch up to then is in its checkpoint. */
+    private static long rowsReadAgain(Store live, Source source, int groupRows) {
+        try (EngineRig rig = EngineRig.inMemory(1, 1, 1)) {
+            rig.fill(dataflow(FACTS, live), ROWS);
+            rig.write(dataflow(FACTS, live), each(0, ROWS, id -> row(FACTS, id, id / groupRows, id)));
+            Dataflow transition = dataflow(FACTS, live, sums(4, source, column(0), column(1)));
+            long read = 0;
+            while (read < ROWS / 2) {
+                var order = new BuildOrder(rig.status(), PIECE, PIECE, Map.of());
+                read += rowsRead(rig.epoch(transition, List.of(), order.inRanges(true)));
+                rig.finishComputing();
+            }
+            rig.restart(rig.checkpoint());
+            read += rowsRead(rig.fill(transition, PIECE));
+            assertMatchesOracle(rig, transition);
+            return read - ROWS;
+        }
+    }
+
+    private static long rowsRead(EpochOutcome outcome) {
+        return outcome.rowsScannedByFill().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+}
