@@ -124,6 +124,97 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Counting and cancelling the work of queries](supervising-queries.md)
 - [Aggregates and top-N on the shards, and descending scans without a reverse iterator](queries-on-the-shards.md)
 
+## Bugs
+How each showed, its cause, its fix, its test and what the fix cost. The letters and numbers are those of the findings at `40f579d`.
+
+- [A batch of long records was read before anything counted it (sibling of D10)](bug-long-records-in-a-batch.md)
+- [A blind ON CONFLICT rewrote its key](bug-upsert-rewrites-key.md)
+- [A long epoch or a pause made a healthy view fail (K7, M13)](bug-stall-blamed-by-a-guess.md)
+- [A node that ran out of memory left no sign of why](bug-crash-loop-backstop.md)
+- [A patch that is too much for an epoch (M1, V3, V15)](bug-patch-too-large-for-an-epoch.md)
+- [A scan of a join kept thousands of one key's long rows](bug-join-key-in-a-scan.md)
+- [A short query still ended its node (siblings of H10)](bug-values-that-swell-when-printed.md)
+- [A1: a source's view was called fresh while it showed a part of the first copy](bug-source-fresh-too-early.md)
+- [After a wrong vouch, a replica of the lost history answered](bug-replicas-ahead-of-the-log.md)
+- [At feature level 1, a wrong vouch still used generations again](bug-wrong-vouch-at-level-1.md)
+- [D1, D8: an election during a change of voters](bug-elections-during-changes-of-voters.md)
+- [D11: four whole nodes of five never elected](bug-floor-of-a-dead-witness.md)
+- [D12: with nodes on two hosts, one dead node stopped all writes](bug-one-node-down-on-two-hosts.md)
+- [D13: on a thin network a checkpoint failed for ever](bug-thin-network-never-checkpoints.md)
+- [D14: a node that returned with a later term never got its vote back](bug-voter-with-a-later-term.md)
+- [D15: a `COPY` waited for as long as one node's disk hung](bug-copy-waits-for-a-hung-disk.md)
+- [D16: a read of `held` that raced with `promote` got the old definition](bug-held-goes-back-a-version.md)
+- [D17: a damaged `identity` file kept a node from starting](bug-damaged-identity.md)
+- [D18: a half-sent write was never dropped while loads kept coming](bug-half-sent-write-is-never-dropped.md)
+- [D2: the folder of an earlier cluster overwrote one that was founded again](bug-folder-of-an-earlier-cluster.md)
+- [D3: one bad block deleted a replica, even the last](bug-damaged-replica-deleted.md)
+- [D4: a torn append threw away acknowledged entries](bug-torn-log-tail.md)
+- [D5: one host held a majority of the voters](bug-host-with-most-voters.md)
+- [D7: a failed disk on a node without a vote stopped the cluster](bug-failed-disk-stops-the-cluster.md)
+- [D9: one link that kept resetting stopped all views](bug-resetting-link.md)
+- [H10, W9: one statement could end its node](bug-statements-that-swell.md)
+- [H11, H12: long numbers could not be stopped](bug-long-numbers.md)
+- [H14: a stranger filled the heap through the console's port](bug-console-queues-answers.md)
+- [H15: one long password held up all logins to the console](bug-long-password-holds-logins.md)
+- [H16: anyone on the machine could read a secured node's folder](bug-readable-node-folder.md)
+- [H1: one `apply` without a token stopped the cluster for good](bug-unchecked-requests.md)
+- [H4, H13: logins outlived their password, or their user](bug-logins-outlive-their-rights.md)
+- [H5: a stranger stopped a node through its second port](bug-strangers-use-up-files.md)
+- [K10, A5, A4, K8 (c): a migration began during a large load](bug-migration-begins-during-a-load.md)
+- [K12, A11, K13, M17, A10, A3, M5: a view was not built again, or a migration was rolled back for a write](bug-rebuilds-and-migrations-that-never-finish.md)
+- [K14, M8, A12: every new generation started a backfill from nothing](bug-backfill-starts-again.md)
+- [K15, A13: a read that had begun stayed on a slow node](bug-read-stays-on-a-slow-node.md)
+- [K1: an acknowledged `COPY` was lost when disks were replaced one at a time](bug-load-files-not-copied-again.md)
+- [K4: state was retracted under other rules than built it](bug-state-under-other-semantics.md)
+- [K5, A2: a DELETE by key gave wrong counts](bug-delete-count.md)
+- [K5: two DELETEs that overlapped both counted one row](bug-overlapping-deletes.md)
+- [K9, A6, A7: a load was sliced, or not, by the cost of other rows](bug-load-sliced-by-other-rows.md)
+- [Kafka's transactions landed record by record](bug-kafka-transactions-in-parts.md)
+- [M10: an apply could leave a live graph that could not be planned](bug-old-rename-comment-blocks-plans.md)
+- [M12: `revert` made a view live that failed on an old row](bug-revert-makes-a-failing-view-live.md)
+- [M14: `apply` exited with 1, and the change was live](bug-exit-1-yet-live.md)
+- [M15: `revert N` did not notice later migrations that left the same text](bug-revert-ignores-later-edits.md)
+- [M16: `promote` or `cancel`, run again, took a colleague's migration](bug-repeated-command-takes-a-colleagues.md)
+- [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
+- [M4, M11: views read the clock of another point](bug-clock-of-another-point.md)
+- [M6: a change that could not fit the disk was admitted](bug-backfill-fills-the-disk.md)
+- [M9: "No changes", and then the edit that was taken back went live](bug-edit-taken-back-goes-live.md)
+- [No election after a power cut while a voter was being added](bug-power-cut-while-a-voter-is-added.md)
+- [One large failing row stopped all views (D6)](bug-large-failing-row.md)
+- [Quadratic work, and partitions that were held whole (V1, H2, M2, K3)](bug-whole-values-and-partitions.md)
+- [Rare forms that were answered differently from PostgreSQL](bug-rare-forms.md)
+- [S11: two settings were accepted and misread](bug-misread-settings.md)
+- [S12: a constant in `GROUP BY` replaced equal constants inside calls](bug-constant-group-key.md)
+- [S1: the schema in `schema.table.column` was ignored](bug-schema-of-a-column.md)
+- [S2, V8, V9: a cast to text hid a CHAR's padding](bug-padding-of-chars.md)
+- [S3, V10: `DISTINCT ON` with a set-returning function lost rows](bug-distinct-on-and-functions.md)
+- [S4, H8: a name that starts with `pg_`, or `current_user`, changed what arrays mean](bug-catalog-dialect.md)
+- [S4: the catalogs' dialect gave NULL, or no row, for what it did not know](bug-nulls-of-the-dialect.md)
+- [S5, S6, S7, S10: the fixes had some views of the time refused](bug-views-of-the-time-refused.md)
+- [S5: calls that were said never to fail gave NULL](bug-calls-that-were-taken-to-be-safe.md)
+- [S5: one text that was too long stopped other views](bug-long-text-in-shared-groups.md)
+- [S6: a subquery's `ORDER BY` was dropped under an aggregate or a window](bug-order-of-a-subquery.md)
+- [S7, V14, S10: a view failed on rows that nothing uses](bug-filters-came-too-late.md)
+- [S8, V17: `FILTER` did not guard an aggregate's order](bug-filter-and-order.md)
+- [S9: no `America/...` zone could follow a time, and other valid dates were called invalid](bug-zones-after-a-time.md)
+- [V11: an apply that only set the time zone was forgotten](bug-time-zone-alone-is-forgotten.md)
+- [V12, V13: joins on keys stored a product](bug-accidental-products.md)
+- [V18: tiny doubles failed a view with `22003`](bug-tiny-doubles.md)
+- [V6, K16, V16, V7: failures in views that use the time](bug-failures-beside-the-time.md)
+- [W11: declarations that cannot work were accepted](bug-sources-share-a-table.md)
+- [W15: search_path was accepted and ignored](bug-search-path.md)
+- [W1: after ROLLBACK TO SAVEPOINT, COMMIT succeeded without the earlier rows](bug-savepoint-loses-rows.md)
+- [W2: a statement failed, but was committed](bug-error-after-commit.md)
+- [W3: a CTE hid the table that a dbt model read](bug-cte-hides-a-dbt-relation.md)
+- [W4, W12, W13, W14: a Kafka source's table was wrong](bug-kafka-source-goes-wrong.md)
+- [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
+- [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
+- [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
+- [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)
+- [With five voters, an acknowledgement counted after its node had forgotten it](bug-acknowledgement-outlives-a-restart.md)
+- [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)
+- [`lag_seconds` left out the time without a coordinator](bug-lag-after-an-election.md)
+
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)
