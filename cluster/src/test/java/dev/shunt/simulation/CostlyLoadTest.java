@@ -177,6 +177,29 @@ class CostlyLoadTest {
                 .isEmpty();
     }
 
+    /** One long load stands for many, as leaders move between two only if a checkpoint happens to fall there. */
+    @Test
+    @ExpectedToFail(
+            "While large loads follow one another, a restarted node leads no shard and the cluster is not healthy")
+    void aRestartedNodeLeadsAgainThoughLargeLoadsGoOn() {
+        var node = new NodeId(2);
+        cluster.crash(node);
+        world.runUntil("a generation without it", PATIENCE, () -> !leads(node));
+        world.runFor(ofSeconds(5));
+        costlyLoad(3 * ALWAYS_LARGE_ROWS);
+
+        cluster.revive(node);
+        world.runFor(ofMinutes(2));
+
+        assertThat(leads(node) && await(cluster.operator.status()).healthy())
+                .as("it leads a shard, and the cluster is healthy")
+                .isTrue();
+    }
+
+    private boolean leads(NodeId node) {
+        return cluster.state().generation().leaders().contains(node);
+    }
+
     private MigrationReport regroup(PlanOptions options) {
         return await(cluster.operator.begin(GRAPH.toggle(Feature.OTHER_KEY), options))
                 .orElseThrow();

@@ -29,6 +29,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heavy write ends no migration and no hold, and no hold keeps a view that is set aside from being built again. */
 class RestartsTest implements Observer {
@@ -121,6 +122,37 @@ class RestartsTest implements Observer {
 
         world.runUntil("the views' return", Calm.PATIENCE, () -> setAside().isEmpty());
         settle();
+    }
+
+    @Test
+    @ExpectedToFail("K12: a migration begins again after every heavy write, and never ends while they outpace it")
+    void aMigrationEndsThoughHeavyWritesGoOn() {
+        start(Change.GREEN);
+        cluster.traffic.stop();
+        long id = rehearsal
+                .await(cluster.operator.begin(Change.GREEN.target()))
+                .orElseThrow()
+                .id();
+        overwhelmed = store -> !hasOnlyAPiece
+                && journal().running(id).stream()
+                        .anyMatch(running ->
+                                running.migration().footprint().addedStores().contains(store));
+
+        Duration deadline = world.now().plusMinutes(1);
+        while (world.now().compareTo(deadline) < 0 && steps.stream().noneMatch(step -> isSwapOf(id, step))) {
+            rehearsal.await(cluster.operator.writeSome(cluster.rows));
+            world.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(steps.stream().anyMatch(step -> isSwapOf(id, step)))
+                .as(
+                        "it is swapped in, having begun again %d times",
+                        steps.stream().filter(Step.Requeue.class::isInstance).count())
+                .isTrue();
+    }
+
+    private static boolean isSwapOf(long migration, Step step) {
+        return step instanceof Step.Swap swap && swap.migration() == migration;
     }
 
     @Override

@@ -241,7 +241,7 @@ public final class MigrationAudit implements Observer {
                         cancelled.contains(step.migration())
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
                                         && edited.get(step.migration()).isEmpty()
-                                        && isAboutSettingAside(step))
+                                        && isAboutSettingAside(step.reason()))
                                 || isOwnRebuildMakingWay(step)
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
@@ -250,7 +250,11 @@ public final class MigrationAudit implements Observer {
             case Step.Requeue step -> {
                 world.count("migration: begins again");
                 world.check(
-                        anySetAside || expectedCauses.contains(SetAside.Cause.HEAVY_WRITE), "%s without cause", step);
+                        (anySetAside && holds.contains(step.migration()))
+                                || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
+                                        && isAboutSettingAside(step.reason())),
+                        "%s without cause",
+                        step);
                 begun.remove(step.migration());
                 restarting.add(step.migration());
                 anySetAside |= rebuilds.remove(step.migration());
@@ -305,7 +309,7 @@ public final class MigrationAudit implements Observer {
                 && step.reason().contains("made way");
     }
 
-    private static boolean isAboutSettingAside(Step.RollBack step) {
-        return step.reason().contains("changes too many of its rows");
+    private static boolean isAboutSettingAside(String reason) {
+        return reason.contains("changes too many of its rows");
     }
 }
