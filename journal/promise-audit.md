@@ -290,3 +290,47 @@ With no data, and a load of about 130, three tries took 6.2 to 7.7 s, against 5.
 
 **A wrong probe.** An older probe of `DELETE`'s count, which is not in the project, deletes the keys -70001 to -70004 as absent. Its own set-up inserts
 -160000 to -60001, so the count of 5 that it rejects is right. `delete_count` here names keys that nothing inserts, and is unchanged.
+
+## 2027-01-05: the list of promises again, at 8aae9e03
+
+Made once, by someone who wrote none of the code, at commit 8aae9e03, with `--seed 77402 --jobs 6`. No bound was changed. Each scenario had four cores,
+and the project's tests ran beside it. The load average rose from 26 to 207 on 32 cores. **The run is incomplete**, as it was stopped after 12 minutes.
+
+**No scenario that was judged had a wrong answer, a lost write, or a node that exited.** Bounds on time were broken in six of the eight.
+
+| Scenario | Highest load | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|--:|---|---|
+| `budgets` | 124 | 2,298 | 5,318 | 12 | 6.4, 4.9 | Held |
+| `steps` | 124 | 3,978 | 4,660 | 4 | 6.7, 4.9 | Held |
+| `heavy` | 124 | 2,544 | 4,673 | 2 | 23.4, 24.2 | **P3, P10 and P26 broken** (t, u) |
+| `mixture` | 124 | 2,770 | 4,795 | 7 | 23.6, 50.1 | **P3, P10 and P25** (t, u, v), **P5 and P34** (w) and **P50 broken** (x) |
+| `large` | 207 | 15,703 | 14,844 | 0 | 9.2, 126.7 | **P3 broken** (v) |
+| `large_faults` | 207 | 9,502 | 10,840 | 3 | 14.1, 95.9 | **P3** (v), **P10 and P25 broken** (y) |
+| `slow` | 207 | 1,035 | 3,179 | 10 | 19.6, 16.3 | **P3, P10 and P49 broken** (y) |
+| `storm` | 207 | 1,137 | 3,537 | 6 | 52.6, 33.2 | **P3, P10 and P50 broken** (z) |
+
+**Begun, and stopped unjudged:** `disks`, in which one `apply` had already not ended in time, as in (p); `crashes`, `cuts`, `pauses` and `team`.
+**Not run:** all twelve short probes, and `self_check`.
+
+**(t) A heavy write held up the other views for up to 24.2 s, and writers for up to 23.4 s.** It did so in all four rounds of `heavy`, each time before any
+fault. Two to four generations were abandoned, as "an epoch had too much to do", before the view was set aside, which took 11 to 23 s from the write.
+In `mixture` it took 33 s, with a pause of the coordinator in between, and ingest waited 23.6 s. How much of this is the machine's load is not known.
+
+**(u) Views that were set aside had no rebuild under way for 36 s in `heavy`, and 84 s in `mixture`**, by the judge's count. In the first, a migration of that view
+was running at a share of 3%. In the second, other migrations were running or queued, and the rebuild began 52 s after the view was set aside.
+
+**(v) Views of a table under a large load lacked other writes for up to 126.7 s**, beside an `UPDATE` of 897,300 rows. In `large_faults` it was 95.9 s, and in `mixture` 50.1 s.
+It is a known issue.
+
+**(w) `apply` had not ended after 240 s.** It had not hung. It was queued for 199 s, in part behind later migrations, "as the cluster may not be able to keep both fresh",
+and had begun to fill 4 s before the bound.
+
+**(x) The cluster did not call itself healthy for 120 s after a restart**, as in (q). Leaders were moved back only 119 s after it, and large statements had come back to back.
+In the last status each node led two shards, but a view was still set aside. The checker then gave `mixture` up, in its fifth turn, and judged the record so far.
+
+**(y) Transactions that update the counter waited over 10 s**, as in (o): twice in `large_faults`, and three times in `slow`, where reads also lacked a write for up to 16.3 s.
+They were not traced.
+
+**(z) In `storm`, a writer waited 52.6 s, ingest 31.3 s, and a view lacked a write for 33.2 s.** Later the cluster did not call itself healthy for 120 s after two followers
+were killed, and the scenario was given up in its second turn. All five nodes were back with no replica behind, but one was marked as having a slow disk, and led no shard.
+Neither was traced. The five nodes shared four cores on an overloaded machine, but no quiet run has shown that this is the cause.
