@@ -334,3 +334,13 @@ They were not traced.
 **(z) In `storm`, a writer waited 52.6 s, ingest 31.3 s, and a view lacked a write for 33.2 s.** Later the cluster did not call itself healthy for 120 s after two followers
 were killed, and the scenario was given up in its second turn. All five nodes were back with no replica behind, but one was marked as having a slow disk, and led no shard.
 Neither was traced. The five nodes shared four cores on an overloaded machine, but no quiet run has shown that this is the cause.
+
+## 2027-01-05: the findings' probes, at 5494bd9d
+
+The 68 black-box probes of the findings on lost data, wrong answers and access were run once, beside CI. 66 passed.
+
+- The probe of `DELETE`'s count behind a load failed. It is the wrong probe that is described above. Its copy with keys that are really absent passed.
+- The probe of M4 could not judge, as its rebuild ended after 8.5 s; it saw no wrong row until then. With three times the rows it passed.
+
+`WrongVouchIT` failed twice on a machine with a load of about 100. Once it timed out while founding, for a reason that was not found. Once the restarted node was
+counted as slow in its network for all the 45 s that the test waits. The test was not changed.
