@@ -344,3 +344,43 @@ The 68 black-box probes of the findings on lost data, wrong answers and access w
 
 `WrongVouchIT` failed twice on a machine with a load of about 100. Once it timed out while founding, for a reason that was not found. Once the restarted node was
 counted as slow in its network for all the 45 s that the test waits. The test was not changed.
+
+## 2027-01-05: the list of promises, in full, at 0caf2410
+
+Made once, by someone who wrote none of the code, with `--seed 7351 --jobs 7`, from the copy that `promises/` was taken from. No bound was changed.
+Nothing else ran on the 32 cores. Each scenario had four or five of them, and the run took 10 minutes. Its own threads took the load average to 119.
+
+**There was no wrong answer, no lost write, and no node that exited.** P3, P6, P10, P25, P26 and P49 were broken.
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `pauses` | 9,164 | 14,096 | 16 | 4.1, 4.0 | Held |
+| `storm` | 4,829 | 7,425 | 29 | 7.4, 6.2 | Held |
+| `steps` | 5,800 | 4,452 | 4 | 2.7, 2.8 | Held |
+| `disks` | 1,673 | 2,881 | 17 | 6.9, 4.7 | Held |
+| `cuts` | 3,313 | 3,755 | 36 | 5.0, 4.3 | Held |
+| `budgets` | 2,012 | 3,028 | 12 | 4.7, 3.6 | Held |
+| `self_check` | 950 | 779 | 2 | 1.4, 4.4 | Held, and every doctored record was caught |
+| `crashes` | 4,847 | 8,471 | 15 | 4.1, 6.7 | **P6 broken** (aa) |
+| `team` | 3,781 | 6,453 | 16 | 4.9, 3.7 | **P6 broken** (aa) |
+| `heavy` | 2,354 | 2,747 | 2 | 13.0, 13.3 | **P3, P10 and P26 broken** (ab) |
+| `mixture` | 10,589 | 10,688 | 20 | 18.9, 31.0 | **P3, P10 and P25 broken** (ab, ac) |
+| `large` | 9,320 | 6,395 | 0 | 6.9, 23.4 | **P3 broken** (ac) |
+| `large_faults` | 8,156 | 6,529 | 3 | 5.9, 23.9 | **P3 broken** (ac) |
+| `slow` | 3,011 | 4,778 | 45 | 9.1, 11.2 | **P3 and P49 broken** (ad) |
+| The twelve short probes | | | | | Eleven held. **`hidden_writes` is broken** (ac) |
+
+**(aa) After a resume, `history` counted more and more rows of a saved backfill as redone, with no further fault.** One migration with one failover read 515,786 rows,
+where one without read 298,176, and 88,940 counted as redone. The likely cause, from the figures and the code, is that one fill has two backfills. They share a scan, but resumed
+ones do not, so all that was left is read twice. When the first ends, its rows drop out of `rowsKeptByFill`, and `MigrationBuild` takes the other's new rows for
+repeats. If so, no finished range was read again, and it is the count (P41) that is wrong.
+
+**(ab) A heavy write held up other views and writers, as in (t), so the machine's load was not the whole cause.** Nothing is published while the heavy epoch is tried twice, or four times
+beside a migration of its view. A try took 2.4 to 5.4 s in `heavy`, where three rounds of four passed the bound, and 5 to 8 s in `mixture`. In one case of each, the coordinator
+was killed as well. Blind writers of `mixture` then had nothing acknowledged for 13.9 s. Its views that were set aside also had no rebuild under way for 38 s.
+
+**(ac) Views of a table under a large load lacked other writes**, as in (v): for 23.4 s beside an `UPDATE` of 1.5 million rows, and 23.9 s beside two `COPY`s of 498,500.
+In `mixture` it was 31.0 s, beside an `UPDATE` of 79,760 rows that met a heavy write and two faults.
+
+**(ad) With a follower's link capped at 500 kbit/s, healthy nodes lacked a write for 11.2 s.** It took 9 s to call that node slow, and one test of its network took 4.3 s.
+Reads waited for it until then, and were fresh within a second after.
