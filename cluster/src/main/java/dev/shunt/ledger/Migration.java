@@ -26,7 +26,7 @@ import java.util.Optional;
  * @param edits of the live definitions
  * @param undoes a sentence for each earlier migration that it undoes, perhaps without its author knowing
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
- * @param windowMillis its budget's, which later migrations must leave it room to keep
+ * @param windowMillis its budget's, less the way back from a rebuild, which later migrations must leave it room to keep
  */
 public record Migration(
         long id,

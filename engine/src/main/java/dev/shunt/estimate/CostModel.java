@@ -5,6 +5,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.planner.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,12 @@ public final class CostModel {
     /** Epochs that are longer for a fill merge more writes, so only this part of the present load stays. */
     private static final double LOAD_THAT_STAYS = 0.5;
 
+    /** An epoch may take this long however few rows it has. Fewer and longer epochs save that. */
+    private static final double SECONDS_OF_AN_EMPTY_EPOCH = 0.1;
+
+    /** Even a cluster that is always busy is taken to have some room, so that it can still be changed. */
+    private static final double MOST_LOAD_THAT_STAYS = 0.75;
+
     /** The epoch that is running when the migration begins. Its fills then go first, and its swap needs none. */
     private static final int EPOCHS_OF_WAITING = 1;
 
@@ -48,36 +55,46 @@ public final class CostModel {
     private final double cpuShare;
     private final Footprint footprint;
     private final WorkCount count;
+    private final Optional<WorkCount> wayBack;
     private final int shards;
 
-    public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget) {
+    public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget, ExpressionTimer timer) {
         this(
                 plan,
-                new WorkCount(scope, observed),
+                new WorkCount(scope, observed, timer),
+                scope.wayBack().map(back -> new WorkCount(back, observed, timer)),
                 observed,
                 speed,
                 budget.cpuShare().orElse(1.0),
                 observed.shape().staying().size());
     }
 
-    private CostModel(Plan plan, WorkCount count, Observations observed, Speed speed, double cpuShare, int nodes) {
+    private CostModel(
+            Plan plan,
+            WorkCount count,
+            Optional<WorkCount> wayBack,
+            Observations observed,
+            Speed speed,
+            double cpuShare,
+            int nodes) {
         this.plan = plan;
         this.observed = observed;
         this.speed = speed;
         this.cpuShare = cpuShare;
 
         this.count = count;
+        this.wayBack = wayBack;
         shards = observed.shape().shardCount();
         footprint = new Footprint(count, shards, nodes);
     }
 
     CostModel withShare(double share) {
-        return new CostModel(plan, count, observed, speed, share, footprint.nodes());
+        return new CostModel(plan, count, wayBack, observed, speed, share, footprint.nodes());
     }
 
     /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
     CostModel withNodes(int more) {
-        return new CostModel(plan, count, observed, speed, cpuShare, more);
+        return new CostModel(plan, count, wayBack, observed, speed, cpuShare, more);
     }
 
     Observations observed() {
@@ -127,6 +144,8 @@ public final class CostModel {
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
+        double leastUpkeep = upkeepSteps / shards / bestStepsPerSecond();
+
         var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
@@ -141,12 +160,39 @@ public final class CostModel {
                 new Estimate.Basis(
                         share < spare ? 0 : stepsPerShard, share, waitSeconds, (long) footprint.diskBytes(seconds)),
                 tables(new Timing(seconds, workSeconds, share, leastShare)));
+        Pacing pacing = pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty());
         return new Forecast(
                 estimate,
-                pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
+                pacing,
                 upkeep - freed,
-                upkeepSteps / shards / bestStepsPerSecond(),
-                (long) footprint.diskBytes(0));
+                leastUpkeep,
+                leastLoadThatStays() + leastUpkeep,
+                (long) footprint.diskBytes(0),
+                wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
+    }
+
+    /** The bound on rolling a rebuild back. That keeps the pace of the way there, which has allowed for the failover. */
+    private double secondsBack(WorkCount back, Pacing pacing) {
+        Plan restoration = plan.rebuild().orElseThrow().restoration();
+        var model = new CostModel(restoration, back, Optional.empty(), observed, speed, 1, footprint.nodes());
+        double rowsPerShard = sum(new FanOut(back).scans(), FanOut.Scan::charge) / shards;
+        double heldBack = pacing.allowedRowsPerSecond()
+                .map(allowed -> rowsPerShard / allowed)
+                .orElse(0.0);
+        return model.forecast().estimate().upperSeconds() - FAILOVER_SECONDS + heldBack;
+    }
+
+    /** What the state that stays would still take of the time, if epochs grew as long as they may. */
+    private double leastLoadThatStays() {
+        Observations.Traffic traffic = observed.traffic();
+        double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
+        return loadThatIsKept() * Math.min(forRows, MOST_LOAD_THAT_STAYS);
+    }
+
+    private double loadThatIsKept() {
+        double freedRows = rowsPerSecondOutside(fed(plan.next().dataflow()));
+        return observed.traffic().load()
+                * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond()));
     }
 
     /** How long an epoch of writes takes once it keeps the added state fresh too. */
@@ -200,15 +246,13 @@ public final class CostModel {
     }
 
     private Estimate.Upkeep upkeep(double share, double allowed, Optional<Estimate.HotRow> hotRow) {
-        double freedRows = rowsPerSecondOutside(fed(plan.next().dataflow()));
-
         double load = observed.traffic().load();
         double arriving = count.arrivalsPerSecond();
         return new Estimate.Upkeep(
                 Math.round(arriving),
                 share == 0 ? 0 : Math.round(arriving * allowed / share),
                 load,
-                load * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond())) + share,
+                loadThatIsKept() + share,
                 hotRow);
     }
 

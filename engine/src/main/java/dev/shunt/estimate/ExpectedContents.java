@@ -33,6 +33,7 @@ final class ExpectedContents {
     private final Map<StoreId, List<EntryRun>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
+    private final Map<Source.Joined, Sample> pairsTested = new HashMap<>();
     private final IdentityHashMap<StoreInput, Sample> given = new IdentityHashMap<>();
 
     /**
@@ -71,6 +72,11 @@ final class ExpectedContents {
             case Source.FedValues values -> Supply.of(fedValues(values));
             case Source.Joined joined -> join(joined);
         });
+    }
+
+    Sample pairsTested(Source.Joined join) {
+        var _ = of(join);
+        return pairsTested.get(join);
     }
 
     /** The rows that an input gives to its store. */
@@ -191,6 +197,7 @@ final class ExpectedContents {
         StoreId left = joined.left().store();
         StoreId right = joined.right().store();
         JoinSample join = JoinSample.of(joined, sideOf(joined, joined.left()), sideOf(joined, joined.right()));
+        pairsTested.put(joined, join.tested());
         double rows = join.rows().size();
         double reading = of(left).size() * stepsToRead(left) + of(right).size() * stepsToRead(right);
         return new Supply(

@@ -39,7 +39,7 @@ public final class Judge {
     public static List<Objection> objections(Forecast forecast, Budget budget, long freeDiskBytes) {
         var judge = new Judge(forecast, budget);
         return Stream.of(
-                        judge.freshness().or(judge::convergence),
+                        judge.freshness().or(judge::room).or(judge::convergence),
                         judge.window(),
                         judge.freeDisk(freeDiskBytes).or(judge::disk),
                         judge.memory())
@@ -57,15 +57,18 @@ public final class Judge {
     }
 
     private Optional<Objection> window() {
+        String back = forecast.secondsBack() > 0
+                ? format(" Rolling it back could keep its views stopped for %.1f s more.", forecast.secondsBack())
+                : "";
         return budget.windowMillis()
-                .filter(millis -> millis < 1000 * estimate.upperSeconds())
+                .filter(millis -> millis < 1000 * forecast.windowSeconds())
                 .map(millis -> new Objection(
                         format(
-                                "The change would take about %.1f s, or up to %.1f s with a failover, and the window is %.1f s.",
-                                estimate.seconds(), estimate.upperSeconds(), millis / 1000.0),
+                                "The change would take about %.1f s, or up to %.1f s with a failover, and the window is %.1f s.%s",
+                                estimate.seconds(), estimate.upperSeconds(), millis / 1000.0, back),
                         format(
                                 "It would be admitted with --window %.0fs.",
-                                Math.ceil(MARGIN_OF_REMEDY * estimate.upperSeconds())),
+                                Math.ceil(MARGIN_OF_REMEDY * forecast.windowSeconds())),
                         false));
     }
 
@@ -124,6 +127,17 @@ public final class Judge {
                 format(
                         "The cluster could not keep the new graph fresh: at best it would take in %,.0f rows/s while %,d rows/s arrive.",
                         arriving / forecast.leastUpkeepShare(), arriving),
+                "It needs more nodes and shards, or fewer writes.",
+                true);
+    }
+
+    /** The added state could be kept fresh by itself, but not beside the state that stays. */
+    private Optional<Objection> room() {
+        return objectIf(
+                forecast.leastLoadAfter() > 1,
+                format(
+                        "Writers would have to wait: the present writes keep the cluster busy %s of the time, and under the new graph would need at least %s.",
+                        Units.percent(estimate.upkeep().loadBefore()), Units.percent(forecast.leastLoadAfter())),
                 "It needs more nodes and shards, or fewer writes.",
                 true);
     }

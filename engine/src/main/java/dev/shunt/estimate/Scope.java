@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
 import java.util.LinkedHashMap;
@@ -25,8 +26,18 @@ public final class Scope {
     private final Map<StoreId, Store> stores;
     private final List<Store> inOrder;
     private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
+    private final Optional<Scope> wayBack;
 
-    public Scope(Dataflow live, Dataflow transition) {
+    public Scope(Dataflow live, Plan plan) {
+        this(live, plan.transition(), plan.rebuild().map(rebuild -> new Scope(live, rebuild.restoration())));
+    }
+
+    Scope(Dataflow live, Dataflow transition) {
+        this(live, transition, Optional.empty());
+    }
+
+    private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack) {
+        this.wayBack = wayBack;
         this.live = live.storesById();
         stores = transition.storesById();
         inOrder = Lists.concatenate(live.stores(), transition.stores());
@@ -44,15 +55,20 @@ public final class Scope {
         }
     }
 
-    /** The live stores whose rows the added inputs will read or write. */
+    /** The live stores whose rows the added inputs will read or write, and those of the way back. */
     public List<StoreId> sampled() {
         Stream<StoreId> read = added.values().stream()
                 .flatMap(List::stream)
                 .flatMap(input -> storesOf(input.flow().source()).stream());
-        return Stream.concat(read, added.keySet().stream())
-                .flatMap(store -> holderOf(store).stream())
+        Stream<StoreId> own = Stream.concat(read, added.keySet().stream()).flatMap(store -> holderOf(store).stream());
+        return Stream.concat(own, wayBack.stream().flatMap(back -> back.sampled().stream()))
                 .distinct()
                 .toList();
+    }
+
+    /** The work of rolling a rebuild back. */
+    Optional<Scope> wayBack() {
+        return wayBack;
     }
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */

@@ -5,6 +5,9 @@ package dev.shunt.estimate;
  * journal/estimates.md how they were measured.
  */
 final class Steps {
+    /** About the processor time of a step. */
+    static final double NANOS = 300;
+
     static final double READ = 1;
 
     /** Putting two rows of a join together, and testing them. */

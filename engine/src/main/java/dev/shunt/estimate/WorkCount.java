@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
@@ -31,12 +32,16 @@ final class WorkCount {
     /** A smaller store may owe its entries to the writes that are yet to come. */
     private static final double LEAST_ENTRIES = 10_000;
 
+    /** Expressions are timed with the care that so long a run of the present writes is worth. */
+    private static final double SECONDS_OF_UPKEEP = 60;
+
     /** One added input, and what it does for each row of its source. Its writes are shared among {@code sharers} inputs. */
     record InputWork(
             StoreInput input,
             StoreId target,
             ExpectedContents.Supply supply,
             double inputSteps,
+            double expressionSteps,
             Writes writes,
             long sharers) {
         Source source() {
@@ -51,12 +56,12 @@ final class WorkCount {
             double feeding = input.fill().isPresent()
                     ? Steps.FILTER_IN_BATCH + writes.aggregated() * Steps.feedInBatch(columns())
                     : inputSteps;
-            return feeding + writes.steps(columns());
+            return feeding + expressionSteps + writes.steps(columns());
         }
 
         /** For a row that a writer changes. */
         double stepsOfAChange() {
-            return inputSteps + writes.ofAChange() * Steps.WRITE;
+            return inputSteps + expressionSteps + writes.ofAChange() * Steps.WRITE;
         }
 
         private int columns() {
@@ -107,16 +112,18 @@ final class WorkCount {
     private final Scope scope;
     private final Observations observed;
     private final ExpectedContents contents;
+    private final ExpressionCosts expressions;
     private final List<InputWork> edges = new ArrayList<>();
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
     private final Map<Integer, ExpectedContents.Supply> fills = new LinkedHashMap<>();
 
     private ChangedRows stepsBelowFills = ChangedRows.NONE;
 
-    WorkCount(Scope scope, Observations observed) {
+    WorkCount(Scope scope, Observations observed, ExpressionTimer timer) {
         this.scope = scope;
         this.observed = observed;
         contents = new ExpectedContents(scope, observed.samples());
+        expressions = new ExpressionCosts(scope, contents, timer);
         scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
     }
 
@@ -192,6 +199,7 @@ final class WorkCount {
             work.entryBytes = Math.max(work.entryBytes, ExpectedContents.entryBytes(store, contents.givenBy(input)));
             edges.add(edge);
             charge(edge, work);
+            chargeJoin(edge, work);
         }
         if (holder.isEmpty() && store instanceof Store.Ranking ranking) {
             work.entryBytes += concatenatedBytes(ranking);
@@ -227,7 +235,9 @@ final class WorkCount {
 
         Writes writes = Writes.of(store, input, contents, observed.shape().shardCount());
         double steps = Steps.FILTER + Steps.INPUT * contents.givenBy(input).size() / rows;
-        return new InputWork(input, store.id(), supply, steps, writes.dividedBy(rows * sharers), sharers);
+        double computing =
+                expressions.perRow(store, input, passesOver(input.flow().source()));
+        return new InputWork(input, store.id(), supply, steps, computing, writes.dividedBy(rows * sharers), sharers);
     }
 
     private void charge(InputWork edge, StoreWork work) {
@@ -256,6 +266,27 @@ final class WorkCount {
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
     }
 
+    /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
+    private void chargeJoin(InputWork edge, StoreWork work) {
+        double steps = expressions.ofJoin(edge.input, passesOver(edge.source()));
+        if (edge.input.fill().isPresent()) {
+            double hottest = edge.supply.partners() * observed.shape().shardCount();
+            work.steps += steps + Math.max(0, hottest - edge.sourceRows()) * edge.expressionSteps;
+        } else {
+            work.steps += ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
+        }
+        work.upkeepSteps += steps * turnover(edge.source(), this::traffic);
+    }
+
+    private double passesOver(Source source) {
+        return 1 + SECONDS_OF_UPKEEP * turnover(source, this::traffic);
+    }
+
+    /** The part of a source's rows that change. */
+    private double turnover(Source source, Function<StoreId, ChangedRows> changesOfStore) {
+        return changes(source, 1, changesOfStore).rows();
+    }
+
     /** A few changed rows fall into a group each. The more there are, the more of them share one. */
     private double entriesOfEach(InputWork edge, double changedRows) {
         double passing = edge.writes.aggregated() * edge.sharers();
@@ -273,8 +304,12 @@ final class WorkCount {
 
     /** A source changes by the same share of its rows as its stores do. */
     private ChangedRows changes(InputWork edge, Function<StoreId, ChangedRows> changesOfStore) {
-        return Scope.storesOf(edge.source()).stream()
-                .map(store -> changesOfStore.apply(store).times(edge.sourceRows() / Math.max(1, rowsOf(store))))
+        return changes(edge.source(), edge.sourceRows(), changesOfStore);
+    }
+
+    private ChangedRows changes(Source source, double rows, Function<StoreId, ChangedRows> changesOfStore) {
+        return Scope.storesOf(source).stream()
+                .map(store -> changesOfStore.apply(store).times(rows / Math.max(1, rowsOf(store))))
                 .reduce(ChangedRows.NONE, ChangedRows::alongWith);
     }
 

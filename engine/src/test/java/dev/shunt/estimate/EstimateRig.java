@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /** A planner and an engine in memory, to hold forecasts against what migrations then do. */
@@ -72,9 +74,9 @@ public final class EstimateRig implements AutoCloseable {
         return planner.plan(live, List.of(new SourceFile("graph.sql", definitions)), options, freeNumber);
     }
 
-    /** As if every stored row stood for so many. */
+    /** As if every stored row stood for so many. Only here are expressions timed. */
     Forecast forecastEnlarged(Plan plan, int times) {
-        return enlargedForecast(engine, live.dataflow(), plan, times);
+        return enlargedForecast(engine, live.dataflow(), plan, times, System::nanoTime);
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
@@ -82,21 +84,29 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
-        var scope = new Scope(live.dataflow(), plan.transition());
+        var scope = new Scope(live.dataflow(), plan);
         Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
-        return new CostModel(plan, scope, observe(engine, scope, depth, 1, traffic), Speed.FIRST_GUESS, budget);
+        return new CostModel(
+                plan,
+                scope,
+                observe(engine, scope, depth, 1, traffic),
+                Speed.FIRST_GUESS,
+                budget,
+                new ExpressionTimer(() -> 0));
     }
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
     public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
-        return enlargedForecast(engine, live, plan, times).estimate();
+        return enlargedForecast(engine, live, plan, times, () -> 0).estimate();
     }
 
-    private static Forecast enlargedForecast(EngineRig engine, Dataflow live, Plan plan, int times) {
-        var scope = new Scope(live, plan.transition());
+    private static Forecast enlargedForecast(
+            EngineRig engine, Dataflow live, Plan plan, int times, LongSupplier clock) {
+        var scope = new Scope(live, plan);
         Observations observed =
                 observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
-        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED).forecast();
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(clock))
+                .forecast();
     }
 
     private static Observations observe(

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes that are admitted, and then take more than was allowed or than there is. */
@@ -50,9 +52,6 @@ class KnownBudgetBugsTest {
 
     /** A fractional power of a NUMERIC takes tens of microseconds, and a sum takes nanoseconds. */
     @Test
-    @ExpectedToFail(
-            value = "K8 (a): the estimate takes every expression to cost the same",
-            withExceptions = AssertionError.class)
     void aCostlyExpressionIsEstimatedToTakeLonger() {
         loadScans();
         String query = "SELECT depot, sum(round(%s, 2)) FROM scans GROUP BY 1";
@@ -62,6 +61,24 @@ class KnownBudgetBugsTest {
                 .seconds();
 
         assertThat(costly).as("seconds for 300 million powers").isGreaterThan(2 * cheap);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT depot, count(*) FROM scans WHERE %s > 500 GROUP BY 1",
+                "SELECT score, count(*) FROM scans s JOIN audits a ON a.id = s.depot AND %s > score GROUP BY 1",
+                "SELECT id FROM scans ORDER BY %s, id LIMIT 3"
+            })
+    void soIsOneThatFiltersJoinsOrSorts(String query) {
+        loadScans();
+        rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
+
+        double cheap = enlarged(query.formatted("1.01 + kg")).seconds();
+        double costly = enlarged(query.formatted("power(1.01 + kg / 1000.0, kg / 365.0)"))
+                .seconds();
+
+        assertThat(costly).isGreaterThan(2 * cheap);
     }
 
     private Estimate enlarged(String query) {
@@ -110,9 +127,6 @@ class KnownBudgetBugsTest {
 
     /** Cancelling it, or a failing row, would keep the view stopped until the old one has been built again. */
     @Test
-    @ExpectedToFail(
-            value = "Rolling a rebuild back is not estimated, nor held to the window",
-            withExceptions = AssertionError.class)
     void aRebuildWhoseWayBackPassesTheWindowIsRefused() {
         loadScans();
         int times = 1_000_000;
@@ -171,9 +185,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A change is admitted though its own estimate says that writers must then wait",
-            withExceptions = AssertionError.class)
     void aChangeThatLeavesTooLittleForThePresentWritesIsRefused() {
         loadScans();
         Plan plan = rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"));

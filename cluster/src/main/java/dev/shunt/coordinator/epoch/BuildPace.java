@@ -34,6 +34,14 @@ final class BuildPace {
     private static final double FEWEST_ROWS = 50;
     private static final int GROWTH = 3;
 
+    /** Two pieces must differ by this factor in size for their times to say anything. */
+    private static final double TELLING_RATIO = 1.3;
+
+    private static final double GROWTH_UNDER_A_FIXED_COST = 1.5;
+
+    /** A shorter piece is not worth making larger than its turn. */
+    private static final double LEAST_FIXED_SECONDS = 0.25;
+
     /** An epoch of writes takes this part of a piece along, which is enough to empty a small buffer. */
     private static final int PART_BESIDE_WRITES = 8;
 
@@ -48,6 +56,8 @@ final class BuildPace {
         BACKLOG
     }
 
+    private record Piece(double rows, double seconds) {}
+
     /** By first fill, as in a {@link ScanGrant}. */
     private final SortedMap<Integer, Pacing> migrations;
 
@@ -58,6 +68,8 @@ final class BuildPace {
     private final Limits limits;
     private double rowsPerSecond = Double.MAX_VALUE;
     private double mostNextRows = FIRST_ROWS;
+    private double fewestNextRows = FEWEST_ROWS;
+    private Optional<Piece> earlier = Optional.empty();
     private double lastRows;
     private double writeEpoch;
     private double turnStart;
@@ -113,7 +125,7 @@ final class BuildPace {
         if (resting || (waiting != Waiting.NOTHING && hadPiece && left < LEAST_PART_OF_TURN * turn)) {
             return Optional.empty();
         }
-        lastRows = rowsFor(Math.max(left, LEAST_PART_OF_TURN * turn), now);
+        lastRows = rowsFor(Math.max(left, LEAST_PART_OF_TURN * turn), fewestNextRows, now);
         lastPieceAt = now;
         return Optional.of(new BuildOrder(status, grantScans(at), (long) lastRows, surcharges));
     }
@@ -135,12 +147,12 @@ final class BuildPace {
     BuildOrder besideWrites(Duration now, BuildStatus status) {
         long rows = allowedRowsPerSecond.isPresent()
                 ? 1
-                : (long) rowsFor(Pacing.LONGEST_TURN_SECONDS, seconds(now)) / PART_BESIDE_WRITES;
+                : (long) rowsFor(Pacing.LONGEST_TURN_SECONDS, FEWEST_ROWS, seconds(now)) / PART_BESIDE_WRITES;
         return new BuildOrder(status, grantScans(now), Math.max(1, rows), surcharges);
     }
 
-    private double rowsFor(double seconds, double now) {
-        double wanted = Math.max(FEWEST_ROWS, Math.min(rowsPerSecond * seconds, mostNextRows));
+    private double rowsFor(double seconds, double fewest, double now) {
+        double wanted = Math.max(FEWEST_ROWS, Math.min(Math.max(fewest, rowsPerSecond * seconds), mostNextRows));
         double earned = allowedRowsPerSecond
                 .map(allowed -> allowed
                         * APPLIED_FOR_ONE_SCANNED
@@ -153,13 +165,32 @@ final class BuildPace {
     void applied(Duration took, long rows) {
         lastPieceEndedAt = lastPieceAt + seconds(took);
         lastPieceWasFull = rows >= lastRows / 2;
+        fewestNextRows = FEWEST_ROWS;
         if (lastPieceWasFull) {
+            compare(new Piece(rows, seconds(took)));
             rowsPerSecond = rows / Math.max(seconds(took), 1e-3);
             mostNextRows = GROWTH * lastRows;
         } else {
+            earlier = Optional.empty();
             // The next backfill may have far more below it.
             mostNextRows = Math.min(mostNextRows, GROWTH * FIRST_ROWS);
         }
+    }
+
+    /**
+     * A piece may have a cost of its own, as when it makes a median read its whole group. Smaller ones would then be no
+     * shorter, and only more. So pieces grow, whatever their turn, for as long as their time hardly follows their size.
+     */
+    private void compare(Piece piece) {
+        Piece other = earlier.orElse(piece);
+        double size = Math.log(piece.rows / other.rows);
+        boolean tells = Math.abs(size) >= Math.log(TELLING_RATIO);
+        if (tells
+                && piece.seconds >= LEAST_FIXED_SECONDS
+                && Math.abs(Math.log(piece.seconds / other.seconds)) < Math.abs(size) / 2) {
+            fewestNextRows = GROWTH_UNDER_A_FIXED_COST * piece.rows;
+        }
+        earlier = Optional.of(tells ? piece : other);
     }
 
     /** That epoch changed so many rows on the busiest node. The next piece stays well within the epoch's limit. */

@@ -19,6 +19,7 @@ import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
@@ -353,7 +354,7 @@ public final class Admissions {
     private static Candidate candidate(Journal journal, Plan plan, Budget budget) {
         return new Candidate(
                 plan,
-                new Scope(journal.live().dataflow(), plan.transition()),
+                new Scope(journal.live().dataflow(), plan),
                 budget,
                 Speed.learntFrom(journal.history().reports()));
     }
@@ -406,7 +407,7 @@ public final class Admissions {
                         term.loop().since(start).toMillis()));
     }
 
-    private static Ruling rule(Candidate candidate, Observations observed) {
+    private Ruling rule(Candidate candidate, Observations observed) {
         try {
             return SampleLimit.call(() -> forecast(candidate, observed));
         } catch (RuntimeException failure) {
@@ -419,8 +420,9 @@ public final class Admissions {
         }
     }
 
-    private static Ruling forecast(Candidate candidate, Observations observed) {
-        var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
+    private Ruling forecast(Candidate candidate, Observations observed) {
+        var timer = new ExpressionTimer(() -> term.loop().now().toNanos());
+        var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget, timer);
         Forecast forecast = model.forecast();
         List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
         return new Ruling(

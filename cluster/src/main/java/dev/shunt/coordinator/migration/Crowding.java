@@ -31,7 +31,7 @@ record Crowding(List<RunningMigration> building, Forecast forecast, Budget budge
     }
 
     private Optional<String> ownWindow() {
-        double bound = forecast.estimate().upperSeconds()
+        double bound = forecast.windowSeconds()
                 + delayOf(
                         ownWork(),
                         building.stream().map(RunningMigration::migration).toList());

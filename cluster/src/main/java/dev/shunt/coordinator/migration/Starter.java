@@ -91,7 +91,9 @@ public final class Starter {
                 forecast.estimate(),
                 forecast.pacing(),
                 forecast.diskToReserve(Admissions.budgetOf(request)),
-                Admissions.budgetOf(request).windowMillis(),
+                Admissions.budgetOf(request)
+                        .windowMillis()
+                        .map(window -> window - (long) (1000 * forecast.secondsBack())),
                 nowMillis);
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }

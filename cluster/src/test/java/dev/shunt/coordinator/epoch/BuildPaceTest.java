@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BuildPaceTest {
     private static final long MOST_ROWS = 1_000_000;
@@ -54,9 +53,6 @@ class BuildPaceTest {
 
     /** Each piece of a median reads its whole group again. */
     @Test
-    @ExpectedToFail(
-            value = "M7: once a median's group takes longer than a turn, its pieces shrink to 50 rows",
-            withExceptions = AssertionError.class)
     void piecesWhoseTimeDoesNotFallWithTheirSizeDoNotShrink() {
         BuildPace pace = pace(Map.of(0, Pacing.FREE));
         Duration eachPiece = ofMillis(1_500);
@@ -70,6 +66,23 @@ class BuildPaceTest {
         }
 
         assertThat(rows).as("rows of a piece").isGreaterThanOrEqualTo(first);
+    }
+
+    @Test
+    void theyGrowOnlyUntilTheirRowsTakeAboutAsLongAgain() {
+        BuildPace pace = pace(Map.of(0, Pacing.FREE));
+        Duration now = Duration.ZERO;
+        long all = 0;
+        for (int piece = 0; piece < 100; piece++) {
+            long rows = take(pace, now, Waiting.NOTHING).orElseThrow().changeRows();
+            Duration took = ofMillis(1_500 + rows / 100);
+            pace.applied(took, rows);
+            now = now.plus(took);
+            all += rows;
+            assertThat(took).isLessThan(ofSeconds(5));
+        }
+
+        assertThat(all / now.toSeconds()).as("rows a second, of 100,000").isGreaterThan(25_000);
     }
 
     @Test

@@ -79,6 +79,6 @@ class CrowdingTest {
                 new Estimate.Upkeep(0, 0, 0, load, Optional.empty()),
                 Estimate.Basis.NONE,
                 List.of());
-        return new Forecast(estimate, Pacing.FREE, 0, 0, diskBytes);
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, diskBytes, 0);
     }
 }

@@ -53,6 +53,11 @@ public final class Sums {
         operator.addRow(shape, row, sums);
     }
 
+    /** Tells the store of the row that a later epoch will add first. */
+    public void announce(SegmentCursor row) {
+        operator.announceRow(row, sums);
+    }
+
     public int entries() {
         return sums.values().size();
     }

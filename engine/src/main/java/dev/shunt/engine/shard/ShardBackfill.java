@@ -285,6 +285,7 @@ final class ShardBackfill {
             sums.add(shape, cursor);
         }
         if (cursor.hasRow()) {
+            sums.announce(cursor);
             unapplied.addFirst(new Unapplied(part.shape, part.space, cursor.position()));
         } else {
             state.drop(part.space);

@@ -31,9 +31,11 @@ public interface Operator {
 
     /** Adds a row that was built for one of {@link #batchInputs}, for a store that must take it as a change. */
     default void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
-        byte[] position = row.position();
-        ((RowPartial) partials.computeIfAbsent(position, 0, position.length, RowPartial::new)).add(row.weight());
+        RowPartial.of(row, partials).add(row.weight());
     }
+
+    /** Tells of the row that such a store will be given next, in a later epoch. */
+    default void announceRow(SegmentCursor row, KeyMap<PartialAggregate> partials) {}
 
     PartialAggregate newPartial(byte[] key);
 

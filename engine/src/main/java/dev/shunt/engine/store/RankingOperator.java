@@ -5,8 +5,11 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.storage.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +24,14 @@ final class RankingOperator implements Operator {
     private final Store.Ranking ranking;
     private final RankingLayout layout;
     private final Optional<WindowMaintenance> window;
+    private final boolean readsWholePartitions;
 
     RankingOperator(Store.Ranking ranking) {
         this.ranking = ranking;
         this.layout = new RankingLayout(ranking);
         this.window = ranking.window().map(_ -> new WindowMaintenance(ranking));
+        this.readsWholePartitions =
+                window.filter(WindowMaintenance::readsWholePartitions).isPresent();
     }
 
     @Override
@@ -40,6 +46,22 @@ final class RankingOperator implements Operator {
                 layout.entries,
                 ranking.keyWidth(),
                 ranking.order().stream().map(SortKey::value).toList());
+    }
+
+    @Override
+    public void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+        RowPartial partial = RowPartial.of(row, partials);
+        partial.add(row.weight());
+        if (readsWholePartitions) {
+            partial.markAwaited();
+        }
+    }
+
+    @Override
+    public void announceRow(SegmentCursor row, KeyMap<PartialAggregate> partials) {
+        if (readsWholePartitions) {
+            RowPartial.of(row, partials).announce();
+        }
     }
 
     @Override

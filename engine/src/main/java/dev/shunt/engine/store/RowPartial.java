@@ -1,5 +1,7 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
@@ -7,11 +9,20 @@ import dev.shunt.value.ByteWriter;
 final class RowPartial extends PartialAggregate {
     private long count;
 
+    private boolean awaited;
+    private boolean announced;
+
     /** The row, if it was fed on this shard, so that it need not be decoded again. */
     private Object[] row;
 
     RowPartial(byte[] key) {
         super(key);
+    }
+
+    /** Finds or adds the one for a segment's row. */
+    static RowPartial of(SegmentCursor row, KeyMap<PartialAggregate> partials) {
+        byte[] position = row.position();
+        return (RowPartial) partials.computeIfAbsent(position, 0, position.length, RowPartial::new);
     }
 
     long count() {
@@ -32,9 +43,23 @@ final class RowPartial extends PartialAggregate {
         add(copies);
     }
 
+    /** The store must see it even if its copies cancel, as it may have left work until this row comes. */
+    void markAwaited() {
+        awaited = true;
+    }
+
+    /** A backfill's next piece begins with this row. */
+    void announce() {
+        announced = true;
+    }
+
+    boolean isAnnounced() {
+        return announced;
+    }
+
     @Override
     public boolean isEmpty() {
-        return count == 0;
+        return count == 0 && !awaited && !announced;
     }
 
     @Override

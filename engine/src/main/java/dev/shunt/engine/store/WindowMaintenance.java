@@ -54,7 +54,14 @@ final class WindowMaintenance {
                 WindowCall.arguments(calls).stream().map(Evaluator::lenient).toList();
     }
 
-    /** The partials are in the order of their keys. How the rows change is added to {@code changes}. */
+    boolean readsWholePartitions() {
+        return calls.stream().anyMatch(call -> call.kind().isForFirstRow());
+    }
+
+    /**
+     * The partials are in the order of their keys. How the rows change is added to {@code changes}. A result that needs the
+     * whole partition waits for a backfill's last piece of it, or every piece would read all those before it again.
+     */
     void apply(ShardState state, List<PartialAggregate> partials, List<Change> changes) {
         var partitions = new ArrayList<byte[]>();
         for (PartialAggregate partial : partials) {
@@ -69,20 +76,23 @@ final class WindowMaintenance {
         int next = 0;
         for (int index = 0; index < lastPages.length; index++) {
             var partition = new WindowPartition(store, state, partitions.get(index), lastPages[index], changes);
+            boolean complete = true;
             for (int added = 1;
                     next < partials.size() && Keys.startsWith(partials.get(next).key(), partitions.get(index));
                     next++, added++) {
                 if (onlyForFirstRow && added % ROWS_ADDED_AT_ONCE == 0) {
                     partition = partition.finishAndReopen();
                 }
-                partition.add(partials.get(next).key(), ((RowPartial) partials.get(next)).count());
+                var partial = (RowPartial) partials.get(next);
+                partition.add(partial.key(), partial.count());
+                complete &= !partial.isAnnounced();
             }
             List<WindowPage> changed = partition.changedPages();
             for (int call = 0; call < calls.size(); call++) {
-                if (calls.get(call).kind().isForFirstRow()) {
-                    reviseFirstRow(partition, call);
-                } else {
+                if (!calls.get(call).kind().isForFirstRow()) {
                     revise(partition, call, changed);
+                } else if (complete) {
+                    reviseFirstRow(partition, call);
                 }
             }
             partition.finish();

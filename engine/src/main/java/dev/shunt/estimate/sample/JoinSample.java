@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
  * @param pairs the pairs of rows with equal keys, which the condition has to look at
  *
  * @param partners the most rows that one row of either side is paired with, as far as common keys show
+ * @param tested the pairs for which the condition is computed
  */
-public record JoinSample(Sample rows, double pairs, double partners) {
+public record JoinSample(Sample rows, double pairs, double partners, Sample tested) {
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
@@ -62,10 +63,11 @@ public record JoinSample(Sample rows, double pairs, double partners) {
     private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double partners) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
-            double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
+            double matchesOfEach = paired.where(join.condition()).size() / left.size();
+            double matched = Math.min(1, matchesOfEach);
             Sample kept = left.columns.scaled(
                     join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
-            return new JoinSample(kept, left.columns.size(), partners);
+            return new JoinSample(kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)));
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
@@ -75,7 +77,7 @@ public record JoinSample(Sample rows, double pairs, double partners) {
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, paired.size(), partners);
+        return new JoinSample(rows, paired.size(), partners, paired);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */

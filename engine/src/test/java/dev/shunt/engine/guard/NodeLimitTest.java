@@ -228,6 +228,20 @@ class NodeLimitTest {
     }
 
     @Test
+    void theBackfillOfAMedianReadsItsGroupOnceHoweverManyPiecesItHas() {
+        apply("SELECT 1");
+        write(10_000, id -> row(id, id * 7919L % 10_000, ""));
+        String median = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY %s) FROM t GROUP BY id %% 2";
+
+        long whole = allocatedBy(() -> apply(median.formatted("n * 2"), 10_000));
+        apply("SELECT 1");
+        long inPieces = allocatedBy(() -> apply(median.formatted("n"), 50));
+
+        assertThat(read()).containsExactlyInAnyOrder("[4999.0]", "[5000.0]");
+        assertThat(inPieces).isLessThan(2 * whole);
+    }
+
+    @Test
     void aRankingHoldsOnlyTheRowsThatMove() {
         engine.within(SMALL);
         apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
@@ -337,9 +351,13 @@ class NodeLimitTest {
     }
 
     private void apply(String view) {
+        apply(view, 10_000);
+    }
+
+    private void apply(String view, long rowsOfAPiece) {
         Plan plan = plan(sources(view));
         freeNumber = plan.nextFreeNumber();
-        engine.fill(plan.transition(), 10_000);
+        engine.fill(plan.transition(), rowsOfAPiece);
         live = plan.next();
         engine.write(live.dataflow(), List.of());
     }

@@ -1,0 +1,135 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Times expressions on sampled rows, in batches as a backfill computes them. Cold code, a collection or a busy processor only
+ * ever add time. So each batch is timed again and again, for as long as the answer is worth, and its shortest time counts.
+ */
+public final class ExpressionTimer {
+    private static final int ROWS_OF_A_BATCH = 128;
+
+    /** Of the time that all the rows in question seem to take, this part may go into finding out. */
+    private static final double PART_FOR_TIMING = 0.005;
+
+    private static final long MOST_NANOS_AT_ONCE = 250_000_000;
+
+    /** After this, one estimate times each batch only once. */
+    private static final long MOST_NANOS = 2_000_000_000;
+
+    /** The columns are computed for the rows that pass the filter. Up to {@code freeNanos} for each row are not counted. */
+    public record Formulas(Expression filter, List<Expression> columns, double freeNanos) {
+        boolean callsAnything() {
+            return filter instanceof Expression.Call || columns.stream().anyMatch(Expression.Call.class::isInstance);
+        }
+    }
+
+    private record Compiled(VectorEvaluator filter, List<VectorEvaluator> columns) {}
+
+    /** Some rows from all over a sample, and the shortest time that each of the formulas has taken on them. */
+    private static final class Trial {
+        private final List<Object[]> rows;
+        private final Map<Integer, Vector> columns = new HashMap<>();
+        private final long[] nanos;
+
+        Trial(List<Object[]> rows, int formulas) {
+            this.rows = rows;
+            nanos = new long[formulas];
+            Arrays.fill(nanos, Long.MAX_VALUE);
+            for (int column = 0; column < rows.getFirst().length; column++) {
+                var values = new Object[rows.size()];
+                for (int row = 0; row < values.length; row++) {
+                    values[row] = rows.get(row)[column];
+                }
+                columns.put(column, Vectors.of(values, values.length));
+            }
+        }
+    }
+
+    private final LongSupplier clock;
+    private long spent;
+
+    /** {@code clock} gives nanoseconds. If it stands still, every expression is free. */
+    public ExpressionTimer(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    /**
+     * The nanoseconds that each of the formulas takes for a row. The first that needs a call pays for it.
+     *
+     * @param rowsInQuestion how many rows they will be computed for
+     */
+    public double[] nanosPerRow(Sample sample, List<Formulas> formulas, double rowsInQuestion) {
+        if (sample.rows().isEmpty() || formulas.stream().noneMatch(Formulas::callsAnything)) {
+            return new double[formulas.size()];
+        }
+        var compiler = new VectorCompiler();
+        List<Compiled> compiled = formulas.stream()
+                .map(each -> new Compiled(
+                        compiler.compile(each.filter),
+                        each.columns.stream().map(compiler::compile).toList()))
+                .toList();
+        List<Trial> trials = trials(sample, formulas.size());
+        long start = clock.getAsLong();
+        for (int runs = 1; ; runs++) {
+            Trial trial = trials.get((runs - 1) % trials.size());
+            // Under a limit of its own, as long values are let go after each batch.
+            var _ = SampleLimit.call(() -> run(trial, compiled));
+            double[] nanos = mean(trials.subList(0, Math.min(runs, trials.size())), formulas);
+            long took = clock.getAsLong() - start;
+            double worth =
+                    PART_FOR_TIMING * rowsInQuestion * Arrays.stream(nanos).sum();
+            boolean settled = runs >= trials.size() && (took >= worth || spent + took > MOST_NANOS);
+            if (settled || took > MOST_NANOS_AT_ONCE) {
+                spent += took;
+                return nanos;
+            }
+        }
+    }
+
+    private static List<Trial> trials(Sample sample, int formulas) {
+        int size = sample.rows().size();
+        int count = Math.ceilDiv(size, ROWS_OF_A_BATCH);
+        return IntStream.range(0, count)
+                .mapToObj(first -> new Trial(
+                        IntStream.iterate(first, row -> row < size, row -> row + count)
+                                .mapToObj(row -> sample.rows().get(row).values())
+                                .toList(),
+                        formulas))
+                .toList();
+    }
+
+    private Trial run(Trial trial, List<Compiled> compiled) {
+        Batch batch = Batch.of(trial.rows.size(), trial.columns::get);
+        for (int index = 0; index < compiled.size(); index++) {
+            long start = clock.getAsLong();
+            Batch passed = batch.where(compiled.get(index).filter.evaluate(batch));
+            if (passed.size() > 0) {
+                compiled.get(index).columns.forEach(column -> column.evaluate(passed));
+            }
+            trial.nanos[index] = Math.min(trial.nanos[index], clock.getAsLong() - start);
+        }
+        return trial;
+    }
+
+    private static double[] mean(List<Trial> trials, List<Formulas> formulas) {
+        double rows = trials.stream().mapToInt(trial -> trial.rows.size()).sum();
+        return IntStream.range(0, formulas.size())
+                .mapToDouble(index -> Math.max(
+                        0,
+                        trials.stream().mapToLong(trial -> trial.nanos[index]).sum() / rows
+                                - formulas.get(index).freeNanos))
+                .toArray();
+    }
+}
