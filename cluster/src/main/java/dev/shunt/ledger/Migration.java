@@ -1,5 +1,7 @@
 package dev.shunt.ledger;
 
+import dev.shunt.change.PlanOptions;
+import dev.shunt.codec.Since;
 import dev.shunt.admin.Backup;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
@@ -27,6 +29,7 @@ import java.util.Optional;
  * @param undoes a sentence for each earlier migration that it undoes, perhaps without its author knowing
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
  * @param windowMillis its budget's, less the way back from a rebuild, which later migrations must leave it room to keep
+ * @param options what it was asked for with, in case it must be planned again. Absent if it began at feature level 1
  */
 public record Migration(
         long id,
@@ -39,7 +42,8 @@ public record Migration(
         Pacing pacing,
         long reservedDiskBytes,
         Optional<Long> windowMillis,
-        long startedAtMillis) {
+        long startedAtMillis,
+        @Since(2) Optional<PlanOptions> options) {
     public String author() {
         return submission.author();
     }
@@ -62,7 +66,8 @@ public record Migration(
                 new Pacing(forecast.pacing().surcharges(), pacing.allowedRowsPerSecond()),
                 Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
                 windowMillis,
-                startedAtMillis);
+                startedAtMillis,
+                options);
     }
 
     public Claim claim() {

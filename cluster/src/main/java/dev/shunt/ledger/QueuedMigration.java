@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.change.Budget;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
@@ -42,7 +43,14 @@ public record QueuedMigration(
     /** Its edits and losses of data have been allowed once, and nothing that overlaps it can edit the graph meanwhile. */
     static QueuedMigration restarting(Migration migration, Restart restart) {
         GraphVersion next = migration.plan().next();
-        var options = new PlanOptions(false, false, true, Optional.empty(), next.retainMillis(), migration.hold());
+        // A full refresh is right whatever was asked for, and reuse is not.
+        boolean fullRefresh = migration.options().map(PlanOptions::fullRefresh).orElse(true);
+        // Its share is in the restart, and a rollback would not give back the time that it has lost.
+        Optional<Budget> room = migration
+                .options()
+                .flatMap(PlanOptions::budget)
+                .map(asked -> new Budget(Optional.empty(), asked.diskBytes(), asked.memoryBytes(), Optional.empty()));
+        var options = new PlanOptions(fullRefresh, false, true, room, next.retainMillis(), migration.hold());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),

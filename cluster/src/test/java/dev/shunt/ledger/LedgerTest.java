@@ -438,7 +438,8 @@ class LedgerTest {
                         Pacing.FREE,
                         RESERVED_BYTES,
                         Optional.empty(),
-                        0),
+                        0,
+                        Optional.empty()),
                 journal.firstFreeNumber());
     }
 

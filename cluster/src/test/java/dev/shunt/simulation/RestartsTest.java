@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import dev.shunt.change.Budget;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,6 +103,22 @@ class RestartsTest implements Observer {
         settle();
     }
 
+    /** People ask for one when they do not trust the state that is there. */
+    @Test
+    void aFullRefreshReusesNothingWhenItBeginsAgain() {
+        start(Change.FORK);
+        MigrationReport begun = beginAndOverwhelm(Change.FORK, new PlanOptions(true, false, true, Optional.empty()));
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(steps)
+                .filteredOn(Step.BeginMigration.class::isInstance)
+                .extracting(step -> ((Step.BeginMigration) step).migration().plan().transition().forks())
+                .as("the stores that each plan takes from live ones")
+                .containsExactly(0L, 0L);
+        settle();
+    }
+
     @Test
     void theNextCoordinatorBeginsItAgain() {
         start(Change.REBUILD);
@@ -192,7 +209,11 @@ class RestartsTest implements Observer {
 
     /** The writes are too much for what it builds or builds on, and its own work is not. */
     private MigrationReport beginAndOverwhelm(Change change) {
-        var begun = cluster.operator.begin(change.target());
+        return beginAndOverwhelm(change, new PlanOptions(false, change == Change.REBUILD, true, Optional.empty()));
+    }
+
+    private MigrationReport beginAndOverwhelm(Change change, PlanOptions options) {
+        var begun = cluster.operator.begin(change.target(), options);
         world.runUntil(
                 "its beginning", Calm.PATIENCE, () -> !journal().running().isEmpty());
         if (change == Change.REBUILD) {

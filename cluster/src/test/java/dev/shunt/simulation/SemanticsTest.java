@@ -168,7 +168,8 @@ class SemanticsTest {
                 Pacing.FREE,
                 0,
                 Optional.empty(),
-                0);
+                0,
+                Optional.empty());
         rehearsal.cluster.log.replay(
                 new Entry(rehearsal.cluster.log.term(), new Step.BeginMigration(migration, journal.firstFreeNumber())));
         rehearsal.world.runUntil(

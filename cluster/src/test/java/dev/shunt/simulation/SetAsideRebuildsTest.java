@@ -1,5 +1,10 @@
 package dev.shunt.simulation;
 
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.change.MigrationReport;
+import java.util.Optional;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.Budget;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +70,48 @@ class SetAsideRebuildsTest {
             assertThat(group.views()).containsExactly("extra");
             assertThat(group.failed()).isTrue();
         });
+    }
+
+    @Test
+    void aMigrationDoesNotBeginAgainBeyondItsLimitOnDisk() {
+        long id = beginAgainWithFarMoreRows(false);
+
+        assertThat(ended(id).phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(ended(id).detail()).contains("--max-disk");
+    }
+
+    @Test
+    void unlessItBuildsAViewThatIsSetAside() {
+        assertThat(ended(beginAgainWithFarMoreRows(true)).phase()).isEqualTo(Phase.DONE);
+    }
+
+    private long beginAgainWithFarMoreRows(boolean viewIsSetAside) {
+        var budget = new Budget(Optional.empty(), Optional.of(5L << 20), Optional.empty(), Optional.empty());
+        long id = begin(Change.GREEN.target(), budget);
+        enlargeSamples(_ -> true, 3_000);
+        cluster.audits.migrations().outgrowsItsLimits(id);
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(id, "it changes too many of its rows", 0)));
+        if (viewIsSetAside) {
+            setAside("by_customer");
+        }
+        world.runFor(ofSeconds(30));
+        return id;
+    }
+
+    private long begin(Definition target, Budget budget) {
+        var _ = cluster.operator.begin(target, new PlanOptions(false, false, true, Optional.of(budget)));
+        world.runUntil(
+                "its beginning",
+                Calm.PATIENCE,
+                () -> !cluster.state().journal().running().isEmpty());
+        return rehearsal.migration().id();
+    }
+
+    private MigrationReport ended(long migration) {
+        return cluster.state().journal().history().reports().stream()
+                .filter(report -> report.id() == migration)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void add(String query) {

@@ -267,7 +267,7 @@ public final class Admissions {
         return (mends && budgetOf(request).isUnlimited())
                 || journal.queue().entries().stream()
                         .anyMatch(entry ->
-                                entry.restart().isPresent() && entry.request().equals(request));
+                                entry.restart().isPresent() && entry.request().edits().equals(request.edits()));
     }
 
     private CompletableFuture<Admission> conclude(

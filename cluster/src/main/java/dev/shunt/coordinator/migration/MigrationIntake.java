@@ -110,7 +110,7 @@ public final class MigrationIntake {
             return answer(refusal("%s", stale.get()));
         }
         Submission submission = submission(request, fingerprint);
-        return record(id, Starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
+        return record(id, starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
     }
 
     private CompletableFuture<Optional<ApplyReply>> enqueue(

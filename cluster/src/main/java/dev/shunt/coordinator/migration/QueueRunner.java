@@ -68,7 +68,7 @@ public final class QueueRunner {
             return CompletableFuture.completedFuture(Optional.of(new Starter.Result.Applied()));
         }
         return admissions
-                .admit(journal, id, queued.get().request())
+                .admit(journal, id, restarts.requestOf(queued.get()))
                 .exceptionallyCompose(QueueRunner::refuseIfBroken)
                 .thenComposeAsync(admission -> record(id, stepFor(queued.get(), admission, journal)), term.loop())
                 .thenApply(result -> Optional.of(result).filter(_ -> !(result instanceof Starter.Result.Overtaken)));
@@ -90,7 +90,7 @@ public final class QueueRunner {
                                 expected, admitted.planned().plan().tables()))
                         .map(why -> refusal(entry.id(), why))
                         .or(() -> refusalOfLosses(entry, admitted.planned(), journal))
-                        .orElseGet(() -> Starter.beginning(
+                        .orElseGet(() -> starter.beginning(
                                 entry.id(),
                                 entry.submission(),
                                 entry.request(),

@@ -29,6 +29,8 @@ public final class Starter {
         record Unfit(String why) implements Result {}
     }
 
+    private static final int LEVEL_WITH_OPTIONS = 2;
+
     private final LeaderTerm term;
 
     /** Completes, and never fails, once all that were overtaken have had their turn. */
@@ -72,7 +74,7 @@ public final class Starter {
                         term.loop());
     }
 
-    static Step beginning(
+    Step beginning(
             long id,
             Submission submission,
             PlanRequest request,
@@ -94,7 +96,8 @@ public final class Starter {
                 Admissions.budgetOf(request)
                         .windowMillis()
                         .map(window -> window - (long) (1000 * forecast.secondsBack())),
-                nowMillis);
+                nowMillis,
+                Optional.of(request.options()).filter(_ -> term.shape().featureLevel() >= LEVEL_WITH_OPTIONS));
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 

@@ -56,7 +56,8 @@ class CrowdingTest {
                 Pacing.FREE,
                 10 * GB,
                 itsWindow,
-                0);
+                0,
+                Optional.empty());
         var running = new RunningMigration(other, false, FillProgress.none(1), 0, Optional.empty(), Optional.empty());
         var budget = new Budget(ownWindow, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         return new Crowding(List.of(running), own, budget, 15 * GB, 0)

@@ -43,6 +43,7 @@ public final class MigrationAudit implements Observer {
     private final List<Expected> versions = new ArrayList<>(List.of(Expected.NOTHING));
     private final Set<Long> rolledBack = new HashSet<>();
     private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
+    private final Set<Long> outgrown = new HashSet<>();
     private final Set<Long> begun = new HashSet<>();
 
     /** Those that have had to begin again. */
@@ -84,6 +85,11 @@ public final class MigrationAudit implements Observer {
 
     public void cancelling(long migration) {
         cancelled.add(migration);
+    }
+
+    /** Otherwise one that is to begin again must do so. */
+    public void outgrowsItsLimits(long migration) {
+        outgrown.add(migration);
     }
 
     /** Otherwise no fault, replay or ordinary write may set a view aside. */
@@ -180,6 +186,9 @@ public final class MigrationAudit implements Observer {
                                 .map(DefinitionEdit::name)
                                 .collect(Collectors.toSet()));
             }
+            case Step.Dequeue step
+            when step.phase() == Phase.ROLLED_BACK && outgrown.contains(step.migration()) ->
+                rolledBack.add(step.migration());
             case Step.Dequeue step -> {
                 world.check(
                         versions.stream()
