@@ -53,6 +53,7 @@ public final class EngineRig implements AutoCloseable {
     private List<Engine> engines;
     private Dataflow dataflow = Dataflow.EMPTY;
     private List<RowFailure> failures = List.of();
+    private WorkLimit workLimit = WorkLimit.NONE;
     private long epoch;
     private boolean failsOver;
     private int rangesSaved;
@@ -119,6 +120,10 @@ public final class EngineRig implements AutoCloseable {
         limit = other;
         start(states);
         return this;
+    }
+
+    public void limitWork(WorkLimit other) {
+        workLimit = other;
     }
 
     /** From now on backfills save the shortest ranges that they can, and a new generation starts after most of those. */
@@ -248,7 +253,7 @@ public final class EngineRig implements AutoCloseable {
                         change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
         epoch++;
         return engines.stream()
-                .map(engine -> engine.run(epoch, next, byShard, fills, WorkLimit.NONE))
+                .map(engine -> engine.run(epoch, next, byShard, fills, workLimit))
                 .toList();
     }
 

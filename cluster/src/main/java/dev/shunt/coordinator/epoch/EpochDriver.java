@@ -207,7 +207,7 @@ final class EpochDriver {
     private boolean wantsToFill() {
         return !builds.stream().allMatch(MigrationBuild::isFilled)
                 && caughtUp
-                && failures.pieces().allowsPieces()
+                && failures.allowsPiecesAt(point)
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 

@@ -46,9 +46,6 @@ import org.slf4j.event.Level;
 final class EpochFailureHandler {
     private static final Logger LOG = LoggerFactory.getLogger(EpochFailureHandler.class);
 
-    /** An epoch that had too much to do is run again in so many parts, in case it was only too long. */
-    private static final int PARTS = 16;
-
     /** Each try costs a replay, so a part with no more transactions than this is not split again. */
     private static final int FEW_TRANSACTIONS = 64;
 
@@ -72,14 +69,12 @@ final class EpochFailureHandler {
         }
     }
 
-    private record Split(CommitPoint until, long transactionsEach) {}
-
     private final LeaderTerm term;
     private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
+    private final Splits splits = new Splits();
     private Optional<Epoch> running = Optional.empty();
     private boolean withinTransaction;
-    private Split split = new Split(CommitPoint.START, 1);
     private Optional<String> unexplainedError = Optional.empty();
 
     /** How many generations in a row this coordinator has seen end in an epoch, with nothing published. */
@@ -106,6 +101,7 @@ final class EpochFailureHandler {
 
     void epochEnded() {
         running = Optional.empty();
+        splits.forgetUpTo(term.state().checkpoint().point());
         if (generationsSincePublication() == 0) {
             unexplainedError = Optional.empty();
         }
@@ -113,10 +109,12 @@ final class EpochFailureHandler {
 
     /** How far the epoch that starts at this point may go. */
     CommitPoint latestEndAfter(CommitPoint point) {
-        CommitPoint committed = term.ledger().committed();
-        return point.covers(split.until)
-                ? committed
-                : new CommitPoint(Math.min(committed.position(), point.position() + split.transactionsEach));
+        return splits.latestEndAfter(point, term.ledger().committed());
+    }
+
+    /** Migrations wait while the writes of a failed epoch are run again, so that another failure can only be the writes'. */
+    boolean allowsPiecesAt(CommitPoint point) {
+        return pieces.allowsPieces() && !splits.contain(point);
     }
 
     /** An internal error that stops every view, as it is not that of any store. */
@@ -173,6 +171,7 @@ final class EpochFailureHandler {
                 || (canGoOnInBulk(migrations) && ids.stream().allMatch(pieces::hasOverrun));
         if (whyIndivisible.isEmpty() && epoch.rowsWritten > 0) {
             pieces.shrinkBesideWrites(ids, epoch.pieceRows);
+            splits.add(epoch.from, epoch.to);
             return CompletableFuture.completedFuture(null);
         }
         if (whyIndivisible.isEmpty() && !triedSmaller) {
@@ -312,12 +311,14 @@ final class EpochFailureHandler {
     }
 
     private boolean split(Epoch failed) {
-        boolean wasPart = !failed.from.covers(split.until);
-        boolean replayed = !failed.from.covers(term.ledger().latest().point());
+        CommitPoint computed = term.ledger().latest().point();
+        boolean wasPart = splits.contain(failed.from);
+        boolean replayed = !failed.from.covers(computed);
         if (failed.transactions() <= ((wasPart || failed.isSlice) && !replayed ? FEW_TRANSACTIONS : 1)) {
             return false;
         }
-        split = new Split(Collections.max(List.of(split.until, failed.to)), Math.max(1, failed.transactions() / PARTS));
+        // What has been published did pass once, so the writes after it are suspected first.
+        splits.add(replayed && !computed.covers(failed.to) ? computed : failed.from, failed.to);
         return true;
     }
 

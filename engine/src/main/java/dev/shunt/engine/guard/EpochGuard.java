@@ -63,6 +63,13 @@ public final class EpochGuard {
         }
     }
 
+    /** Fails now if so many rows, which are certain to be counted, will pass the limit. Others wait for as long as that would take. */
+    public static void foreseeRows(long rows) {
+        if (ShardGuard.CURRENT.isBound()) {
+            ShardGuard.CURRENT.get().foreseeSteps(rows);
+        }
+    }
+
     /** Counts entries that are held in memory, whose keys have so many bytes in all. */
     public static void countEntries(long entries, long keyBytes) {
         countRows(entries * WorkLimit.STEPS_PER_ENTRY + keyBytes / KEY_BYTES_PER_STEP);
@@ -145,6 +152,14 @@ public final class EpochGuard {
             long beyond = Math.min(more, steps.addAndGet(more) - limit.ordinarySteps());
             if (beyond > 0 && excessSteps.addAndGet(beyond) > limit.excessSteps()) {
                 throw stop(overrun(account -> account.steps.get() - limit.ordinarySteps()));
+            }
+        }
+
+        void foreseeSteps(long more) {
+            checkNotAbandoned();
+            long beyond = Math.min(more, steps.get() + more - limit.ordinarySteps());
+            if (beyond > limit.excessSteps() - excessSteps.get()) {
+                addSteps(more);
             }
         }
 

@@ -127,6 +127,10 @@ public final class ShardGuard implements Supervision.Supervisor {
         chargeTime();
     }
 
+    void foreseeSteps(long steps) {
+        current.account.foreseeSteps(steps);
+    }
+
     /** Outside {@link #run}, counts bytes until the epoch ends. */
     public void keep(List<StoreId> stores, long bytes) {
         if (!stores.isEmpty()) {

@@ -21,6 +21,9 @@ final class KeyDelta {
     private static final int AFTER = 2;
     private static final int BOTH = BEFORE | AFTER;
 
+    /** Their partners are gone through so often that once more costs little. */
+    private static final int MANY_CHANGES = 32;
+
     /** One side's part of a join key. */
     static final class Input {
         List<Change> changes = List.of();
@@ -55,6 +58,9 @@ final class KeyDelta {
     }
 
     void run() {
+        if (pass.givesPairs() && Math.max(outer.changes.size(), inner.changes.size()) >= MANY_CHANGES) {
+            foreseePairs();
+        }
         for (Change change : outer.changes) {
 
             joinChanged(change);
@@ -67,6 +73,31 @@ final class KeyDelta {
                 }
             }
         }
+    }
+
+    /** Counting a hot key's pairs takes no time, and making them until the limit is reached takes seconds. */
+    private void foreseePairs() {
+        long meeting = outer.changes.stream()
+                .filter(change -> (times(change.before() != null, change.after() != null) & inner.present) != 0)
+                .count();
+        long pairs = meeting * inner.changes.size();
+        EpochGuard.foreseeRows(pairs);
+        pairs = foreseePairs(pairs, outer.changes.size(), inner.untouched);
+        foreseePairs(pairs, inner.changes.size(), outer.untouched);
+    }
+
+    private static long foreseePairs(long earlier, int changes, Bucket partners) {
+        long pairs = earlier;
+        if (changes >= MANY_CHANGES) {
+            try (Bucket.Cursor rows = partners.cursor()) {
+                while (rows.next() != null) {
+                    Supervision.nextRow();
+                    pairs += changes;
+                    EpochGuard.foreseeRows(pairs);
+                }
+            }
+        }
+        return pairs;
     }
 
     /** Where only existence counts, the outer side is left unread unless the key gains or loses its last partner. */

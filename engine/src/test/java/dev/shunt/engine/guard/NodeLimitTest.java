@@ -93,6 +93,18 @@ class NodeLimitTest {
         assertThat(read()).containsExactly("[1]");
     }
 
+    /** No other write shows while the pairs are made, and the epoch is then run again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void aKeyWithTooManyPairsIsStoppedBeforeTheyAreMade(int stored) {
+        apply("SELECT count(*) FROM t a JOIN t b ON a.n = b.n AND a.id <> b.id");
+        write(stored, id -> row(id, 0, ""));
+        engine.limitWork(new WorkLimit(0, 900_000));
+
+        assertThat(allocatedBy(() -> assertStopped(() -> write(stored == 0 ? 2_000 : 400, id -> row(stored + id, 0, "")))))
+                .isLessThan(15 << 20);
+    }
+
     /** No other write shows until the epoch has ended. */
     @Test
     @ExpectedToFail(
