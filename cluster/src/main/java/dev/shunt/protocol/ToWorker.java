@@ -110,6 +110,7 @@ public interface ToWorker {
      * @param brokenGeneration the newest generation that this node cannot go on with, or 0
      * @param staleOrders how many orders of deposed coordinators this process has refused
      * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
+     * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
      */
     record Report(
             long incarnation,
@@ -124,7 +125,8 @@ public interface ToWorker {
             List<Long> openLoads,
             Latencies latencies,
             Optional<Resource> slowIn,
-            @Since(2) Optional<List<Trail.Death>> deaths) {}
+            @Since(2) Optional<List<Trail.Death>> deaths,
+            @Since(2) Optional<List<StoreId>> interruptedIn) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 

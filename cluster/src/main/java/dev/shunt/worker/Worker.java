@@ -1,5 +1,7 @@
 package dev.shunt.worker;
 
+import dev.shunt.protocol.EpochId;
+import dev.shunt.engine.guard.Trail;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.health.Resource;
@@ -54,6 +56,7 @@ public final class Worker {
     private long term;
     private long termThatCompares = -1;
     private long newestGeneration;
+    private Optional<EpochId> latest = Optional.empty();
     private int staleOrders;
     private Optional<Resource> slowIn = Optional.empty();
 
@@ -143,6 +146,11 @@ public final class Worker {
         long broken = run.filter(current -> current.isBroken(upkeep.recorded()))
                 .map(GenerationRun::generation)
                 .orElse(0L);
+        Trail trail = threads.builds.limit().trail();
+        if (latest.filter(before -> !before.equals(probe.latest())).isPresent()) {
+            trail.interrupt(List.of());
+        }
+        latest = Optional.of(probe.latest());
         var report = new Report(
                 incarnation,
                 upkeep.recorded(),
@@ -156,7 +164,8 @@ public final class Worker {
                 readers.openLoads(),
                 speed.read(probe.slowIn()),
                 slowIn,
-                Optional.of(threads.builds.limit().trail().deaths()).filter(deaths -> !deaths.isEmpty()));
+                Optional.of(trail.deaths()).filter(deaths -> !deaths.isEmpty()),
+                Optional.of(trail.interruptedIn()).filter(stores -> !stores.isEmpty()));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -125,9 +125,6 @@ class FailingViewTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K7: if epochs fail for 30 s and name no store, the views of a waiting migration are blamed",
-            withExceptions = AssertionError.class)
     void aFaultThatPassesFailsNoViewThatHadNoPartInIt() {
         var passed = new AtomicBoolean();
         breakStoreOf("loads", () -> new StorageException("for a while"), passed);

@@ -8,6 +8,7 @@ import java.util.List;
 /** One node's trail, over all its runs. The simulation has one thread. */
 final class SimulatedTrail implements Trail {
     private final List<Death> deaths = new ArrayList<>();
+    private List<StoreId> interruptedIn = List.of();
     private List<StoreId> marked = List.of();
 
     @Override
@@ -18,6 +19,16 @@ final class SimulatedTrail implements Trail {
     @Override
     public List<Death> deaths() {
         return List.copyOf(deaths);
+    }
+
+    @Override
+    public void interrupt(List<StoreId> stores) {
+        interruptedIn = stores;
+    }
+
+    @Override
+    public List<StoreId> interruptedIn() {
+        return interruptedIn;
     }
 
     boolean isComputing() {

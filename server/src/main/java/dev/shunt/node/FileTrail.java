@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Trail} in a mapped file, which costs a thread no system call, and which the system keeps when the process ends.
- * It counts only if the launcher has noted that the heap ran out: a node that is killed from outside says nothing of a view.
+ * It is a death only if the launcher has noted that the heap ran out: a node may also be killed from outside.
  */
 final class FileTrail implements Trail {
     private static final Logger LOG = LoggerFactory.getLogger(FileTrail.class);
@@ -40,9 +40,12 @@ final class FileTrail implements Trail {
     private final AtomicInteger threads = new AtomicInteger();
     private final ThreadLocal<Integer> slot = ThreadLocal.withInitial(threads::getAndIncrement);
 
+    private volatile List<StoreId> interruptedIn;
+
     private record Deaths(List<Death> all) {}
 
-    private FileTrail(IntBuffer marks, List<Death> deaths, BooleanSupplier mayTell) {
+    private FileTrail(IntBuffer marks, List<Death> deaths, List<StoreId> interruptedIn, BooleanSupplier mayTell) {
+        this.interruptedIn = interruptedIn;
         this.mayTell = mayTell;
         this.marks = marks;
         this.deaths = deaths;
@@ -62,6 +65,7 @@ final class FileTrail implements Trail {
                     file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.capacity())
                             .asIntBuffer(),
                     deaths,
+                    marked(bytes.asIntBuffer(), 1),
                     mayTell);
         } catch (IOException failure) {
             LOG.warn("if this node runs out of memory, it will not know in which view", failure);
@@ -110,6 +114,16 @@ final class FileTrail implements Trail {
             }
             marks.put(start, inBackfill ? -count : count);
         }
+    }
+
+    @Override
+    public void interrupt(List<StoreId> stores) {
+        interruptedIn = stores;
+    }
+
+    @Override
+    public List<StoreId> interruptedIn() {
+        return mayTell.getAsBoolean() ? interruptedIn : List.of();
     }
 
     @Override

@@ -36,6 +36,14 @@ class FileTrailTest {
         assertThat(FileTrail.open(folder, () -> false).deaths()).isEmpty();
     }
 
+    @Test
+    void anyRunThatEndedInAnEpochSaysWhereOnce() {
+        open().mark(STORES, false);
+
+        assertThat(open().interruptedIn()).isEqualTo(STORES);
+        assertThat(open().interruptedIn()).isEmpty();
+    }
+
     private Trail open() {
         return FileTrail.open(folder, () -> true);
     }

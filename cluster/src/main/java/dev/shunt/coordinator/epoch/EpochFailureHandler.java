@@ -40,8 +40,8 @@ import org.slf4j.event.Level;
  * epochs or smaller pieces, building in bulk what was to be patched, restarting or rolling back the migration whose stores are to blame,
  * and setting the live ones aside.
  *
- * <p>A node that runs out of memory says afterwards which stores it was computing. Other faults blame no store. So if no epoch can finish while a migration waits, the
- * stores that only its views need are set aside too, and dropping or redefining a view always works.
+ * <p>A node that runs out of memory says afterwards which stores it was computing. Where other faults strike may be chance, so that counts
+ * only if no epoch can finish, and a migration waits to drop or redefine the views of those very stores.
  */
 final class EpochFailureHandler {
     private static final Logger LOG = LoggerFactory.getLogger(EpochFailureHandler.class);
@@ -83,7 +83,7 @@ final class EpochFailureHandler {
     /** The last generation ended for want of nodes, which is no fault of any view. */
     private boolean lackedNodes;
 
-    private final Set<Long> stalled = new HashSet<>();
+    private boolean endingStall;
 
     EpochFailureHandler(LeaderTerm term) {
         this.term = term;
@@ -263,34 +263,44 @@ final class EpochFailureHandler {
     }
 
     /** Call it with every review. */
-    void watchForStall() {
+    void watchForStall(Map<NodeId, ToWorker.Report> reports) {
         Journal journal = term.state().journal();
         pieces.forget(migration -> journal.running(migration).isEmpty());
-        Optional<RunningMigration> waiting = journal.running().stream()
-                .filter(current -> !stalled.contains(current.migration().id()) && current.phase() != Phase.HELD)
-                .filter(this::isStalled)
-                .findFirst();
-        if (waiting.isEmpty()) {
-            return;
+        for (RunningMigration waiting : journal.running()) {
+            if (!endingStall && waiting.phase() != Phase.HELD && isStalled(waiting)) {
+                endStall(waiting, suspects(waiting, reports));
+            }
         }
-        long migration = waiting.get().migration().id();
-        stalled.add(migration);
-        List<String> replaced = waiting.get().swapped()
+    }
+
+    /** A view must not fail on a guess. State that is only retained can be given up on one, as nobody reads it. */
+    private List<StoreId> suspects(RunningMigration waiting, Map<NodeId, ToWorker.Report> reports) {
+        GraphVersion live = term.state().journal().live();
+        List<String> replaced = waiting.swapped()
                 ? List.of()
-                : waiting.get().migration().plan().tables().stream()
+                : waiting.migration().plan().tables().stream()
                         .map(TableChange::name)
                         .toList();
-        var stores = new ArrayList<>(Downstream.neededOnlyBy(replaced, journal.live()));
-        term.ledger().setAside().all().forEach(group -> stores.removeAll(group.stores()));
-        if (!stores.isEmpty()) {
-            String reason = "no epoch could finish while migration %d waited to replace it".formatted(migration);
-            term.afterwards(
-                    rollBack(
-                            buildingOn(stores),
-                            _ -> "no epoch could finish; its views are set aside, so apply it again"),
-                    () -> {});
-            term.afterwards(setAside(stores, SetAside.Cause.INTERNAL_ERROR, reason), () -> {});
+        var suspected = new HashSet<>(Downstream.neededOnlyBy(List.of(), live));
+        reports.values().forEach(report -> report.interruptedIn().ifPresent(suspected::addAll));
+        term.ledger().setAside().all().forEach(group -> group.stores().forEach(suspected::remove));
+        return Downstream.neededOnlyBy(replaced, live).stream()
+                .filter(suspected::contains)
+                .toList();
+    }
+
+    private void endStall(RunningMigration waiting, List<StoreId> stores) {
+        if (stores.isEmpty()) {
+            return;
         }
+        endingStall = true;
+        failedEpochs = 0;
+        String reason = "no epoch could finish while migration %d waited to replace it"
+                .formatted(waiting.migration().id());
+        term.afterwards(
+                rollBack(buildingOn(stores), _ -> "no epoch could finish; its views are set aside, so apply it again"),
+                () -> {});
+        term.afterwards(setAside(stores, SetAside.Cause.INTERNAL_ERROR, reason), () -> endingStall = false);
     }
 
     private boolean isStalled(RunningMigration waiting) {

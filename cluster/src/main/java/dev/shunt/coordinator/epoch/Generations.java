@@ -103,7 +103,7 @@ public final class Generations {
 
     public void review(boolean urgent) {
         failures.watchForDeaths(roster.reports());
-        failures.watchForStall();
+        failures.watchForStall(roster.reports());
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
         // A new generation would not have the epoch from which the tables of a large load are read meanwhile.

@@ -26,6 +26,7 @@ public final class ShardGuard implements Supervision.Supervisor {
     private final RowBytes row;
     private final Map<List<StoreId>, Share> shares = new HashMap<>();
     private Share current;
+    private boolean interrupted;
 
     /** What some stores have taken on this shard. */
     private final class Share {
@@ -69,6 +70,12 @@ public final class ShardGuard implements Supervision.Supervisor {
                 }
             });
             chargeTime();
+        } catch (StorageException failure) {
+            if (!interrupted) {
+                interrupted = true;
+                epoch.node.trail().interrupt(stores);
+            }
+            throw failure;
         } finally {
             release();
             current = outer;

@@ -13,6 +13,14 @@ public interface Trail {
         public List<Death> deaths() {
             return List.of();
         }
+
+        @Override
+        public void interrupt(List<StoreId> stores) {}
+
+        @Override
+        public List<StoreId> interruptedIn() {
+            return List.of();
+        }
     };
 
     /** What the node's threads were computing when it ran out of memory. */
@@ -23,4 +31,10 @@ public interface Trail {
 
     /** Those of this node's last runs. */
     List<Death> deaths();
+
+    /** Says that the disk has failed an epoch in these stores. None means that it no longer matters. */
+    void interrupt(List<StoreId> stores);
+
+    /** Those, or else the ones in whose epoch the last run ended for any reason. Either may be chance. */
+    List<StoreId> interruptedIn();
 }
