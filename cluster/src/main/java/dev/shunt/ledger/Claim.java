@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import java.util.Collections;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
@@ -44,20 +45,30 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
 
     /**
      * Why it should not overtake one that has queued before it. Edits of one definition keep their order. Otherwise one
-     * that builds nothing may always go first, as it is over at once.
+     * that builds nothing may always go first, as it is over at once. So may views that are set aside.
      *
      * @param stalled whether the earlier one waits for a person to end a hold
      */
     Optional<String> queuesBehind(Claim earlier, boolean stalled) {
-        return builds && !stalled ? conflictWith(earlier) : footprint.sameEditAs(earlier.footprint);
+        boolean readersWait = onlyBuildsAgain() && !earlier.onlyBuildsAgain();
+        return builds && !stalled && !readersWait ? conflictWith(earlier) : footprint.sameEditAs(earlier.footprint);
     }
 
     /**
-     * Why it must wait for one that is to begin again, as it did while that ran. One that waits for a person lets views
-     * that are set aside be built first, which edits nothing.
+     * Why it must wait for one that is to begin again, as it did while that ran. Views that are set aside are built first,
+     * unless that one builds them too, and waits for no person.
      */
     Optional<String> queuesBehindRestart(Claim other, boolean stalled) {
-        return stalled && footprint.edited().isEmpty() ? Optional.empty() : conflictWith(other);
+        return onlyBuildsAgain() && (stalled || !changesSameViewsAs(other)) ? Optional.empty() : conflictWith(other);
+    }
+
+    /** Whether it edits nothing, as when views that are set aside are built again. */
+    public boolean onlyBuildsAgain() {
+        return footprint.edited().isEmpty();
+    }
+
+    public boolean changesSameViewsAs(Claim other) {
+        return !Collections.disjoint(footprint.changed(), other.footprint.changed());
     }
 
     private Optional<String> conflictWith(Claim other) {

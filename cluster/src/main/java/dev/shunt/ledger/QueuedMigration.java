@@ -65,6 +65,11 @@ public record QueuedMigration(
         return new QueuedMigration(id, submission, request, expected, nowTables, nowClaim, restart);
     }
 
+    /** Whether later migrations have taken the room that it waited for. More of them could keep it waiting for ever. */
+    boolean wasOvertaken() {
+        return claim.crowdedBy().keySet().stream().anyMatch(other -> other > id);
+    }
+
     /** DONE means that when its turn came, there was nothing left to do. */
     MigrationReport report(Phase phase, String detail, List<Blocker> blockers, long nowMillis) {
         return new MigrationReport(

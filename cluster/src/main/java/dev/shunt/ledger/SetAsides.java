@@ -66,7 +66,7 @@ public record SetAsides(List<SetAside> all) {
 
     /** Plans a change that computes nothing from these stores. If there is no change, it builds their views again. */
     public Plan plan(Planner planner, Journal journal, List<SourceFile> desired, PlanOptions options) {
-        List<StoreId> rebuilt = nextToBuild(journal.live()).stream()
+        List<StoreId> rebuilt = nextToBuild(journal).stream()
                 .flatMap(group -> group.stores().stream())
                 .toList();
         return new SetAsidePlanning(
@@ -76,14 +76,39 @@ public record SetAsides(List<SetAside> all) {
                 .plan(desired, options, journal.firstFreeNumber(), rebuilt);
     }
 
-    /** The oldest group that is catching up, or else all that have failed. One that is too large must not take others with it. */
-    public List<SetAside> nextToBuild(GraphVersion live) {
-        List<SetAside> read = withViewsIn(live);
-        return read.stream()
-                .filter(SetAside::isCatchingUp)
+    /**
+     * The oldest group that is catching up, or else all that have failed. One that is too large must not take others with it,
+     * and none waits for a group that somebody's migration is about to replace.
+     */
+    public List<SetAside> nextToBuild(Journal journal) {
+        List<SetAside> read = withViewsIn(journal.live());
+        List<SetAside> catchingUp = read.stream().filter(SetAside::isCatchingUp).toList();
+        return catchingUp.stream()
+                .filter(group -> !isAboutToBeReplaced(group, journal))
                 .findFirst()
+                .or(() -> catchingUp.stream().findFirst())
                 .map(List::of)
                 .orElse(read);
+    }
+
+    /** Whether somebody's migration changes one of its views, and so will build or drop them, with nothing to wait for. */
+    public static boolean isAboutToBeReplaced(SetAside group, Journal journal) {
+        List<String> views = Downstream.views(group.stores(), journal.live().catalog());
+        // Views that have failed are tried again and again, which is not worth a hold's work or a place in the queue.
+        Set<Long> waiting = group.isCatchingUp() ? journal.awaitingPeople() : Set.of();
+        return Stream.concat(
+                        journal.running().stream()
+                                .map(RunningMigration::migration)
+                                .filter(running -> !waiting.contains(running.id()))
+                                .map(Migration::claim),
+                        journal.queue().entries().stream()
+                                .filter(queued -> !waiting.contains(queued.id()))
+                                .filter(queued -> !group.isCatchingUp()
+                                        || journal.blockersOf(queued.id(), queued.claim())
+                                                .isEmpty())
+                                .map(QueuedMigration::claim))
+                .anyMatch(claim -> !claim.onlyBuildsAgain()
+                        && !Collections.disjoint(claim.footprint().changed(), views));
     }
 
     /** As reads see them: due when the migration that is building their views again is expected to end. */

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.change.MigrationReport;
 import java.util.Optional;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /** Only a view's own size keeps the cluster from building it again. */
 class SetAsideRebuildsTest {
+    private static final Budget TINY_SHARE = Budget.UNLIMITED.withShare(1e-7);
+
     private final Rehearsal rehearsal = new Rehearsal(1);
     private final SimulatedCluster cluster = rehearsal.cluster;
     private final World world = rehearsal.world;
@@ -70,6 +73,42 @@ class SetAsideRebuildsTest {
             assertThat(group.views()).containsExactly("extra");
             assertThat(group.failed()).isTrue();
         });
+    }
+
+    @Test
+    void aLongMigrationThatOverlapsTheRebuildMakesWayForIt() {
+        long slow = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), TINY_SHARE);
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(25));
+
+        assertThat(status().setAside()).isEmpty();
+        assertThat(cluster.state().journal().running(slow)).isPresent();
+    }
+
+    @Test
+    void aQueuedEditOfTheViewThatCannotBeginDoesNotKeepItSetAside() {
+        begin(Definition.PLAIN.toggle(Feature.WEIGHTS), TINY_SHARE);
+        MigrationReport edit = rehearsal.await(cluster.operator.edit(Feature.OTHER_KEY));
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(25));
+
+        assertThat(status().setAside()).isEmpty();
+        assertThat(cluster.state().journal().queue().find(edit.id())).isPresent();
+    }
+
+    @Test
+    void aSlowEditOfOneViewDoesNotKeepAnotherSetAside() {
+        setAside("by_customer");
+        begin(Change.GREEN.target(), TINY_SHARE);
+
+        setAside("spread");
+        world.runFor(ofSeconds(25));
+
+        assertThat(status().setAside())
+                .singleElement()
+                .satisfies(group -> assertThat(group.views()).contains("by_customer"));
     }
 
     @Test

@@ -137,7 +137,7 @@ public final class Admissions {
                 budgetOf(request),
                 surveyor.freeDiskBytes(),
                 term.loop().wallMillis());
-        PlannedChange planned = alone.planned().waitingFor(crowding.migrationsInTheWay());
+        PlannedChange planned = alone.planned().waitingFor(isOwed(journal, request, alone.planned()) ? crowding.migrationsInTheWayWhateverTheTraffic() : crowding.migrationsInTheWay());
         List<Blocker> blockers = blockersOf(planned, migration, journal, request);
         return blockers.isEmpty() ? alone : new Admission.MustWait(planned, blockers);
     }

@@ -21,7 +21,15 @@ import java.util.TreeMap;
 record Crowding(List<RunningMigration> building, Forecast forecast, Budget budget, long freeDiskBytes, long nowMillis) {
     /** For each migration that it must wait for, the reason, in words that complete "as ...". */
     Map<Long, String> migrationsInTheWay() {
-        Optional<String> forAll = ownWindow().or(this::disk).or(this::upkeep);
+        return migrationsInTheWay(ownWindow().or(this::disk).or(this::upkeep));
+    }
+
+    /** For one that must not wait on a guess of its upkeep. */
+    Map<Long, String> migrationsInTheWayWhateverTheTraffic() {
+        return migrationsInTheWay(ownWindow().or(this::disk));
+    }
+
+    private Map<Long, String> migrationsInTheWay(Optional<String> forAll) {
         var reasons = new TreeMap<Long, String>();
         for (RunningMigration other : building) {
             forAll.or(() -> windowOf(other.migration()))

@@ -81,7 +81,17 @@ final class Restarts {
         Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(last.earlier, MOST_DOUBLINGS));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && restart.canBeginAt(term.state().published())
-                && (!entry.submission().hold() || viewsCatchingUp().isEmpty());
+                && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
+    }
+
+    private boolean isInTheWayOfARebuild(QueuedMigration entry) {
+        return term.state().journal().queue().entries().stream()
+                .map(QueuedMigration::claim)
+                .anyMatch(other -> other.onlyBuildsAgain()
+                        && !other.changesSameViewsAs(entry.claim())
+                        && other.footprint()
+                                .overlapWith(entry.claim().footprint())
+                                .isPresent());
     }
 
     private List<String> viewsCatchingUp() {

@@ -1,5 +1,8 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Migration;
+import java.util.HashSet;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
@@ -33,8 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Builds the views that are set aside again, by applying the live graph as a person would. Views that are catching up
  * are tried at once, a group at a time. Failed ones are tried after further writes, which may have mended the rows, and ever more seldom.
- * A person's edit that overlaps such a rebuild goes first: the rebuild is rolled back, and starts again afterwards.
- * With a hold it is the other way round.
+ * A person's edit of those views goes first: the rebuild is rolled back, and starts again afterwards. With a hold, or a long
+ * migration that is merely in the way, it is the other way round.
  */
 public final class SetAsideRebuilds {
     /** Tells these rebuilds from people's migrations, so no client may use it. */
@@ -47,9 +50,15 @@ public final class SetAsideRebuilds {
     private static final Duration FIRST_PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 6;
 
+    /** A migration that ends within this is waited for, as it would lose its work. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     private final LeaderTerm term;
     private final SemanticsKeeper semantics;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
+    /** Each makes way only once, or frequent heavy writes would keep it from ending. */
+    private final Set<Long> madeWay = new HashSet<>();
+
     private int attempts;
     private long wereCatchingUp;
     private int requestsUnderWay;
@@ -93,20 +102,22 @@ public final class SetAsideRebuilds {
         Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
-        own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal));
-        if (requestsUnderWay == 0
-                && setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp)) {
-            holdInTheWay(journal).ifPresent(this::putBehind);
+        boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp);
+        own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal, readersWait));
+        madeWay.removeIf(id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
+        if (requestsUnderWay == 0 && readersWait) {
+            inTheWay(journal).ifPresent(this::putBehind);
         }
         if (setAside.all().isEmpty()
                 || own.isPresent()
                 || journal.queue().entries().stream().anyMatch(queued -> isOwn(queued.submission()))
-                || isAboutToBeReplaced(setAside, journal)
+                || setAside.nextToBuild(journal).stream()
+                        .anyMatch(group -> SetAsides.isAboutToBeReplaced(group, journal))
                 || semantics.isDisputed()
                 || requestsUnderWay > 0) {
             idleSince = term.loop().now();
         } else if (serving && isDue(setAside.all())) {
-            begin(journal, setAside.nextToBuild(journal.live()));
+            begin(journal, setAside.nextToBuild(journal));
         }
     }
 
@@ -126,31 +137,47 @@ public final class SetAsideRebuilds {
                 .following(journal.revision());
     }
 
-    private static Optional<RunningMigration> holdInTheWay(Journal journal) {
+    private Optional<RunningMigration> inTheWay(Journal journal) {
         return journal.queue().entries().stream()
                 .filter(queued -> isOwn(queued.submission()))
-                .map(queued -> queued.claim().footprint())
                 .flatMap(own -> journal.running().stream()
+                        .filter(running -> own.claim()
+                                .footprint()
+                                .overlapWith(running.migration().footprint())
+                                .isPresent())
                         .filter(running ->
-                                own.overlapWith(running.migration().footprint()).isPresent()))
-                .filter(running -> running.migration().hold() && !running.swapped())
+                                running.migration().hold() ? !running.swapped() : canWait(running, own)))
                 .findFirst();
     }
 
+    /** One that has stopped views, or has a window to keep, is promised as much as the views that are set aside. */
+    private boolean canWait(RunningMigration running, QueuedMigration own) {
+        Migration migration = running.migration();
+        return term.loop().wallMillis() - own.submission().atMillis() >= PATIENCE.toMillis()
+                && running.canBeReplanned()
+                && running.canBeRequeued()
+                && migration.windowMillis().isEmpty()
+                && !migration.claim().changesSameViewsAs(own.claim())
+                && !madeWay.contains(migration.id())
+                && term.tooNew(new Step.Requeue(migration.id(), "", 0)).isEmpty();
+    }
+
     /** Live views are promised to be fresh, and a hold may last for weeks. */
-    private void putBehind(RunningMigration hold) {
-        long id = hold.migration().id();
+    private void putBehind(RunningMigration other) {
+        long id = other.migration().id();
+        madeWay.add(id);
         long now = term.loop().wallMillis();
         String reason = "views that were set aside had to be built first";
         Step step = new Step.Requeue(id, "it begins again, because " + reason, now);
-        if (!hold.canBeRequeued() || term.tooNew(step).isPresent()) {
+        if (!other.canBeRequeued() || term.tooNew(step).isPresent()) {
             step = new Step.RollBack(id, reason + "; apply it again", now);
         }
         requestsUnderWay++;
         term.afterwards(term.append(step), () -> requestsUnderWay--);
     }
 
-    private void makeWay(RunningMigration rebuild, Journal journal) {
+    /** Only for an edit that could then begin. While readers wait, it must also replace their views, or be over at once. */
+    private void makeWay(RunningMigration rebuild, Journal journal, boolean readersWait) {
         Set<Long> awaitingPeople = journal.awaitingPeople();
         journal.queue().entries().stream()
                 .filter(queued -> !awaitingPeople.contains(queued.id()))
@@ -160,6 +187,11 @@ public final class SetAsideRebuilds {
                         .footprint()
                         .overlapWith(rebuild.migration().footprint())
                         .isPresent())
+                .filter(queued -> journal.blockersOf(queued.id(), queued.claim()).stream()
+                        .allMatch(blocker -> blocker.migration() == rebuild.migration().id()))
+                .filter(queued -> !readersWait
+                        || !queued.claim().builds()
+                        || queued.claim().changesSameViewsAs(rebuild.migration().claim()))
                 .findFirst()
                 .ifPresent(queued -> {
                     requestsUnderWay++;
@@ -171,29 +203,6 @@ public final class SetAsideRebuilds {
                                     term.loop().wallMillis())),
                             () -> requestsUnderWay--);
                 });
-    }
-
-    /** Whether somebody's migration, running or queued, changes one of those views. It will build or drop them itself, unless it waits for a person. */
-    private static boolean isAboutToBeReplaced(SetAsides setAside, Journal journal) {
-        List<String> views = setAside.all().stream()
-                .flatMap(
-                        group -> Downstream.views(group.stores(), journal.live().catalog()).stream())
-                .toList();
-        if (views.isEmpty()) {
-            return false;
-        }
-        // Views that have failed are tried again and again, which is not worth a hold's work.
-        Set<Long> awaitingPeople =
-                setAside.all().stream().anyMatch(SetAside::isCatchingUp) ? journal.awaitingPeople() : Set.of();
-        return Stream.concat(
-                        journal.running().stream()
-                                .filter(running -> !awaitingPeople.contains(
-                                        running.migration().id()))
-                                .map(running -> running.migration().footprint()),
-                        journal.queue().entries().stream()
-                                .filter(queued -> !awaitingPeople.contains(queued.id()))
-                                .map(queued -> queued.claim().footprint()))
-                .anyMatch(footprint -> !Collections.disjoint(footprint.changed(), views));
     }
 
     private static boolean isOwn(Submission submission) {

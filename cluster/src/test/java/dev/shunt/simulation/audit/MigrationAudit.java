@@ -1,5 +1,6 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.ledger.Journal;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -259,7 +260,7 @@ public final class MigrationAudit implements Observer {
             case Step.Requeue step -> {
                 world.count("migration: begins again");
                 world.check(
-                        (anySetAside && holds.contains(step.migration()))
+                        (anySetAside && (holds.contains(step.migration()) || keepsARebuildWaiting(step, commit)))
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
                                         && isAboutSettingAside(step.reason())),
                         "%s without cause",
@@ -310,6 +311,14 @@ public final class MigrationAudit implements Observer {
 
     private Definition madeTo(Definition live, long migration) {
         return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
+    }
+
+    private static boolean keepsARebuildWaiting(Step.Requeue step, Commit commit) {
+        Journal journal = commit.before().journal();
+        return journal.queue().entries().stream()
+                .filter(entry -> entry.claim().onlyBuildsAgain())
+                .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
+                .anyMatch(blocker -> blocker.migration() == step.migration());
     }
 
     private boolean isOwnRebuildMakingWay(Step.RollBack step) {
