@@ -41,15 +41,16 @@ final class ExpectedContents {
      *
      *
      * @param partners the most rows that one row of a join's side is paired with
+     * @param evenPart as in {@link JoinSample}
      */
-    record Supply(Sample rows, double entriesRead, double steps, double partners) {
+    record Supply(Sample rows, double entriesRead, double steps, double partners, double evenPart) {
 
         static Supply of(Sample rows) {
             return of(rows, Steps.READ);
         }
 
         static Supply of(Sample rows, double stepsEach) {
-            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0);
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 1);
         }
     }
 
@@ -204,7 +205,8 @@ final class ExpectedContents {
                 join.rows(),
                 Math.max(of(left).size() + of(right).size(), rows),
                 reading + join.pairs() * Steps.PAIR,
-                join.partners());
+                join.partners(),
+                join.evenPart());
     }
 
     private JoinSample.Stored sideOf(Source.Joined join, Source.Side side) {

@@ -1,5 +1,7 @@
 package dev.shunt.estimate;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -25,6 +27,7 @@ public final class Scope {
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
     private final List<Store> inOrder;
+    private final Set<Set<StoreId>> liveSources = new HashSet<>();
     private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
     private final Optional<Scope> wayBack;
 
@@ -41,6 +44,14 @@ public final class Scope {
         this.live = live.storesById();
         stores = transition.storesById();
         inOrder = Lists.concatenate(live.stores(), transition.stores());
+        for (Store store : live.stores()) {
+            if (store instanceof Store.Derived derived) {
+                derived.inputs().stream()
+                        .map(input -> input.flow().source())
+                        .filter(Source.Joined.class::isInstance)
+                        .forEach(join -> liveSources.add(Set.copyOf(storesOf(join))));
+            }
+        }
         for (Store store : transition.stores()) {
             if (store instanceof Store.Derived derived) {
                 List<StoreInput> before =
@@ -112,6 +123,11 @@ public final class Scope {
 
     boolean isLive(StoreId id) {
         return live.containsKey(id);
+    }
+
+    /** Whether some live store is fed by a join of the same stores. */
+    boolean isKeptFresh(Source source) {
+        return liveSources.contains(Set.copyOf(storesOf(source)));
     }
 
     /** The live store that has the rows which this one starts with, if it starts with any. */

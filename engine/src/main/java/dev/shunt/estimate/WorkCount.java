@@ -261,7 +261,9 @@ final class WorkCount {
         work.packedBytes += rows * edge.writes.packed() * rowBytes;
         work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes;
 
-        ChangedRows arriving = changes(edge, this::traffic);
+        // The cluster is keeping up with such a join, so the writes do not go to its hot keys.
+        ChangedRows arriving =
+                changes(edge, this::traffic).times(scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1);
         work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
     }

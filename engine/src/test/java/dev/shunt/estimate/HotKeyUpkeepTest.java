@@ -26,9 +26,6 @@ class HotKeyUpkeepTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A3: every write is charged the partners of a hot join key, though none goes to it",
-            withExceptions = AssertionError.class)
     void soItIsBesideAHotKeyThatNobodyWritesTo() {
         assertThat(objectionsWithATripOf(1_500)).isEmpty();
     }

@@ -19,8 +19,9 @@ import java.util.stream.IntStream;
  *
  * @param partners the most rows that one row of either side is paired with, as far as common keys show
  * @param tested the pairs for which the condition is computed
+ * @param evenPart the part of the pairs that there would be if no key were hotter than another
  */
-public record JoinSample(Sample rows, double pairs, double partners, Sample tested) {
+public record JoinSample(Sample rows, double pairs, double partners, Sample tested, double evenPart) {
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
@@ -57,17 +58,18 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         pairs = Math.min(pairs, rightStore.unique ? left.columns.size() : pairs);
         pairs = Math.min(pairs, leftStore.unique ? right.columns.size() : pairs);
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
-        return of(join, left, right, paired.scaled(pairs / paired.size()), partners);
+        double evenPart = Math.min(1, left.size() * right.size() / Math.max(1, keys) / Math.max(1, pairs));
+        return of(join, left, right, paired.scaled(pairs / paired.size()), partners, evenPart);
     }
 
-    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double partners) {
+    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double partners, double evenPart) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matchesOfEach = paired.where(join.condition()).size() / left.size();
             double matched = Math.min(1, matchesOfEach);
             Sample kept = left.columns.scaled(
                     join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
-            return new JoinSample(kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)));
+            return new JoinSample(kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
@@ -77,7 +79,7 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, paired.size(), partners, paired);
+        return new JoinSample(rows, paired.size(), partners, paired, evenPart);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */
