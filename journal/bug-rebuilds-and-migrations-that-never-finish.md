@@ -20,10 +20,30 @@ views. The cluster's own rebuild was judged like a new definition, and all views
 
 **Tests.** `RestartsTest` and `SetAsideRebuildsTest`. `MigrationAudit` no longer excuses the rollback of a person's migration for a heavy write.
 
-**Still open.** A3 is only eased, and has no test: the view no longer fails, but in its probe, on busy cores, it was still catching up
-after 90 s. The estimate of upkeep is as it was, and can still refuse an edit.
-
 **Cost.** Level 2 gains one step, and one field of a queued migration; below it such a migration, or a hold in the way, is rolled back.
-A restart loses the migration's work and costs a replay. It is not judged by its budget again, so it may pass its window. A hold cannot
+A restart loses the migration's work and costs a replay. It may pass its window, but keeps [its other options](bug-restart-forgets-options.md). A hold cannot
 be read while it is built again. If heavy writes keep coming faster than it can be built, it does not end until they pause.
 Several groups that are set aside take a migration each.
+
+## A3 again, and a migration that starved in the queue
+**How it showed.** Items (u) and (w) of the [promise check](promise-audit.md). A rebuild began 52 s after its view was set aside, and an `apply` was queued for 199 s.
+An edit of a self-join was refused for a hot key that nobody wrote to.
+
+**Causes.** The rebuild took its turn like any migration. It was not even asked for while a queued edit, which could not begin, would replace any view that
+was set aside. A migration that waited for room overlapped nothing, so later ones took that room. Each write was charged the mean partners of a stored row.
+
+**Fix.**
+- The rebuild goes ahead of the queue, and waits on no guess of its upkeep. An edit counts as about to replace a group only if it can begin, and only for that group.
+- A running migration that has kept the rebuild waiting for 10 s is requeued behind it, once for each coordinator.
+- Once a migration waits for room that a later one has taken, further builds queue behind it.
+- The refusal for upkeep takes all keys as equally hot, if the cluster is keeping a join of the same stores fresh. Bounds on time and disk do not.
+
+**Tests.** Three cases in `SetAsideRebuildsTest`, `MigrationQueueTest` and `HotKeyUpkeepTest`.
+
+**Cost.** A migration that makes way loses its work. An edit that overlaps a rebuild without replacing its views waits for it.
+
+**Still open.** The rebuild waits for a migration with a window, or that has stopped views. A new join can still be refused for a hot key.
+
+While heavy writes outpace a build, the migration does not end. Each of them can only be taken by another backfill, so its view can catch up only if writers
+are held back. Swapping it in unbuilt would replace a fresh view by one that cannot be read, and a rollback would abandon it. What is left to try is to let
+the build end at its snapshot, and go live as set aside at that point.

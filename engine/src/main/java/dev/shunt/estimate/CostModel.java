@@ -144,7 +144,7 @@ public final class CostModel {
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
-        double leastUpkeep = upkeepSteps / shards / bestStepsPerSecond();
+        double leastUpkeep = count.total(work -> work.leastUpkeepSteps) / shards / bestStepsPerSecond();
 
         var fanOut = new FanOut(count);
         var estimate = new Estimate(

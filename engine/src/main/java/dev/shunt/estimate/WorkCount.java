@@ -85,12 +85,15 @@ final class WorkCount {
 
         double shuffledBytes;
         double upkeepSteps;
+        double leastUpkeepSteps;
         double changesPerSecond;
 
         /** The rows that the migration changes, which the stores below then take. */
         private ChangedRows migrated = ChangedRows.NONE;
         /** The rows that writers change each second. */
         private ChangedRows traffic = ChangedRows.NONE;
+
+        private ChangedRows leastTraffic = ChangedRows.NONE;
 
         /** How many times its even share the fullest shard gets. */
         double skew = 1;
@@ -204,7 +207,10 @@ final class WorkCount {
         if (holder.isEmpty() && store instanceof Store.Ranking ranking) {
             work.entryBytes += concatenatedBytes(ranking);
         }
-        holder.ifPresent(live -> work.traffic = trafficOf(live));
+        holder.ifPresent(live -> {
+            work.traffic = trafficOf(live);
+            work.leastTraffic = work.traffic;
+        });
         work.changesPerSecond = work.traffic.rows();
         stores.put(store.id(), work);
     }
@@ -261,11 +267,15 @@ final class WorkCount {
         work.packedBytes += rows * edge.writes.packed() * rowBytes;
         work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes;
 
-        // The cluster is keeping up with such a join, so the writes do not go to its hot keys.
-        ChangedRows arriving =
-                changes(edge, this::traffic).times(scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1);
+        ChangedRows arriving = changes(edge, this::traffic);
         work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
+
+        // The cluster is keeping up with such a join, so it may well be that no write goes to its hot keys.
+        ChangedRows fewest =
+                changes(edge, this::leastTraffic).times(scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1);
+        work.leastUpkeepSteps += fewest.rows() * (edge.stepsOfAChange() + probes);
+        work.leastTraffic = combined(edge, work.leastTraffic, fewest.times(edge.writes.ofAChange() * edge.sharers));
     }
 
     /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
@@ -321,6 +331,10 @@ final class WorkCount {
 
     private ChangedRows traffic(StoreId store) {
         return stores.containsKey(store) ? stores.get(store).traffic : trafficOf(store);
+    }
+
+    private ChangedRows leastTraffic(StoreId store) {
+        return stores.containsKey(store) ? stores.get(store).leastTraffic : trafficOf(store);
     }
 
     private ChangedRows trafficOf(StoreId live) {

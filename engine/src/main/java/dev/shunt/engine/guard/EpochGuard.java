@@ -25,6 +25,9 @@ public final class EpochGuard {
 
     private static final int KEY_BYTES_PER_STEP = 16;
 
+    /** Some six seconds. The limit grows with a node's cores, but what is foreseen is work for only one of them. */
+    private static final long MOST_STEPS_AT_ONCE = 24_000_000;
+
     /** Stores with at least this part of the largest excess share the blame, or each would cost a replay of its own. */
     private static final int BLAMED_PART_OF_WORST = 8;
 
@@ -160,6 +163,8 @@ public final class EpochGuard {
             long beyond = Math.min(more, steps.get() + more - limit.ordinarySteps());
             if (beyond > limit.excessSteps() - excessSteps.get()) {
                 addSteps(more);
+            } else if (beyond > MOST_STEPS_AT_ONCE && !limit.equals(WorkLimit.NONE)) {
+                throw stop(overrun(account -> account.equals(this) ? beyond : 0));
             }
         }
 

@@ -105,6 +105,14 @@ class NodeLimitTest {
                 .isLessThan(15 << 20);
     }
 
+    @Test
+    void soItIsOnANodeWithManyCoresThoughOnlyOneWouldWork() {
+        apply("SELECT count(*) FROM t a JOIN t b ON a.n = b.n AND a.id <> b.id");
+        engine.limitWork(WorkLimit.of(6_000, 0, 64 * 500_000));
+
+        assertStopped(() -> write(6_000, id -> row(id, 0, "")));
+    }
+
     /** No other write shows until the epoch has ended. */
     @Test
     @ExpectedToFail(
