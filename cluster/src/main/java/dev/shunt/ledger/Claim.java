@@ -1,9 +1,9 @@
 package dev.shunt.ledger;
 
-import java.util.Collections;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 

@@ -1,10 +1,9 @@
 package dev.shunt.ledger;
 
-import dev.shunt.change.PlanOptions;
-import dev.shunt.codec.Since;
 import dev.shunt.admin.Backup;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
@@ -15,6 +14,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

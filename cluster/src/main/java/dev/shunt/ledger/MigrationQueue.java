@@ -54,7 +54,10 @@ public record MigrationQueue(List<QueuedMigration> entries) {
             Optional<String> conflict = earlier.restart().isPresent()
                     ? claim.queuesBehindRestart(earlier.claim(), stalled.contains(earlier.id()))
                     : claim.queuesBehind(earlier.claim(), stalled.contains(earlier.id()));
-            if (claim.builds() && !claim.onlyBuildsAgain() && earlier.wasOvertaken() && !stalled.contains(earlier.id())) {
+            if (claim.builds()
+                    && !claim.onlyBuildsAgain()
+                    && earlier.wasOvertaken()
+                    && !stalled.contains(earlier.id())) {
                 conflict = conflict.or(() -> Optional.of("it has waited longer for room on the cluster"));
             }
             conflict.ifPresent(reason ->

@@ -1,9 +1,9 @@
 package dev.shunt.ledger;
 
-import dev.shunt.change.Budget;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
+import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;

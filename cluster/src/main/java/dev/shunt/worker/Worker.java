@@ -1,13 +1,13 @@
 package dev.shunt.worker;
 
-import dev.shunt.protocol.EpochId;
-import dev.shunt.engine.guard.Trail;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.guard.Trail;
 import dev.shunt.health.Resource;
 import dev.shunt.health.SpeedGauge;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.EventLoop;
+import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;

@@ -1,12 +1,12 @@
 package dev.shunt.simulation;
 
-import dev.shunt.database.CommitPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -191,7 +191,10 @@ class OverrunTest {
         world.runUntil(
                 "their publication",
                 Calm.PATIENCE,
-                () -> cluster.state().published().point().covers(cluster.log.witness().committed()));
+                () -> cluster.state()
+                        .published()
+                        .point()
+                        .covers(cluster.log.witness().committed()));
         int heavy = storeOf("by_customer");
         var armed = new AtomicBoolean(true);
         overwhelm(space -> space == heavy && armed.getAndSet(false));

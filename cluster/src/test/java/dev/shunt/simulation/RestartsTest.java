@@ -1,6 +1,5 @@
 package dev.shunt.simulation;
 
-import dev.shunt.change.Budget;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -107,13 +107,25 @@ class RestartsTest implements Observer {
     @Test
     void aFullRefreshReusesNothingWhenItBeginsAgain() {
         start(Change.FORK);
-        MigrationReport begun = beginAndOverwhelm(Change.FORK, new PlanOptions(true, false, true, Optional.empty()));
+        var begun = cluster.operator.begin(Change.FORK.target(), new PlanOptions(true, false, true, Optional.empty()));
+        world.runUntil(
+                "its beginning", Calm.PATIENCE, () -> !journal().running().isEmpty());
 
-        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+        cluster.log.replay(new Entry(
+                cluster.log.term(),
+                new Step.Requeue(rehearsal.migration().id(), "it changes too many of its rows", 0)));
 
+        assertThat(rehearsal
+                        .await(cluster.operator.follow(rehearsal.await(begun).orElseThrow()))
+                        .phase())
+                .isEqualTo(Phase.DONE);
         assertThat(steps)
                 .filteredOn(Step.BeginMigration.class::isInstance)
-                .extracting(step -> ((Step.BeginMigration) step).migration().plan().transition().forks())
+                .extracting(step -> ((Step.BeginMigration) step)
+                        .migration()
+                        .plan()
+                        .transition()
+                        .forks())
                 .as("the stores that each plan takes from live ones")
                 .containsExactly(0L, 0L);
         settle();
@@ -209,11 +221,7 @@ class RestartsTest implements Observer {
 
     /** The writes are too much for what it builds or builds on, and its own work is not. */
     private MigrationReport beginAndOverwhelm(Change change) {
-        return beginAndOverwhelm(change, new PlanOptions(false, change == Change.REBUILD, true, Optional.empty()));
-    }
-
-    private MigrationReport beginAndOverwhelm(Change change, PlanOptions options) {
-        var begun = cluster.operator.begin(change.target(), options);
+        var begun = cluster.operator.begin(change.target());
         world.runUntil(
                 "its beginning", Calm.PATIENCE, () -> !journal().running().isEmpty());
         if (change == Change.REBUILD) {

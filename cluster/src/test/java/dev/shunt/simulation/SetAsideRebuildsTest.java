@@ -1,16 +1,13 @@
 package dev.shunt.simulation;
 
-import dev.shunt.simulation.model.Feature;
-import dev.shunt.simulation.model.Definition;
-import dev.shunt.change.MigrationReport;
-import java.util.Optional;
-import dev.shunt.change.PlanOptions;
-import dev.shunt.change.Budget;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.StatusApi;
+import dev.shunt.change.Budget;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
@@ -18,12 +15,15 @@ import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,7 +127,7 @@ class SetAsideRebuildsTest {
     private long beginAgainWithFarMoreRows(boolean viewIsSetAside) {
         var budget = new Budget(Optional.empty(), Optional.of(5L << 20), Optional.empty(), Optional.empty());
         long id = begin(Change.GREEN.target(), budget);
-        enlargeSamples(_ -> true, 3_000);
+        enlargeSamples(_ -> true, 1e9);
         cluster.audits.migrations().outgrowsItsLimits(id);
         cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(id, "it changes too many of its rows", 0)));
         if (viewIsSetAside) {

@@ -1,7 +1,5 @@
 package dev.shunt.estimate;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -11,10 +9,12 @@ import dev.shunt.estimate.sample.Depth;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The part of a transition that is work: the inputs that it adds to the live dataflow. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A self-join is edited while writes to its small keys keep the cluster busy for a twentieth of the time. */
 class HotKeyUpkeepTest {

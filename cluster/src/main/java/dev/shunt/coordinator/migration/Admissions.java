@@ -137,7 +137,11 @@ public final class Admissions {
                 budgetOf(request),
                 surveyor.freeDiskBytes(),
                 term.loop().wallMillis());
-        PlannedChange planned = alone.planned().waitingFor(isOwed(journal, request, alone.planned()) ? crowding.migrationsInTheWayWhateverTheTraffic() : crowding.migrationsInTheWay());
+        PlannedChange planned = alone.planned()
+                .waitingFor(
+                        isOwed(journal, request, alone.planned())
+                                ? crowding.migrationsInTheWayWhateverTheTraffic()
+                                : crowding.migrationsInTheWay());
         List<Blocker> blockers = blockersOf(planned, migration, journal, request);
         return blockers.isEmpty() ? alone : new Admission.MustWait(planned, blockers);
     }
@@ -266,8 +270,8 @@ public final class Admissions {
                 planned.edits().isEmpty() && !term.ledger().setAside().all().isEmpty();
         return (mends && budgetOf(request).isUnlimited())
                 || journal.queue().entries().stream()
-                        .anyMatch(entry ->
-                                entry.restart().isPresent() && entry.request().edits().equals(request.edits()));
+                        .anyMatch(entry -> entry.restart().isPresent()
+                                && entry.request().edits().equals(request.edits()));
     }
 
     private CompletableFuture<Admission> conclude(

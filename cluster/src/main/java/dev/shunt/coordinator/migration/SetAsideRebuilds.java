@@ -1,8 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.ledger.QueuedMigration;
-import dev.shunt.ledger.Migration;
-import java.util.HashSet;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
@@ -15,21 +12,21 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
-import dev.shunt.planner.Downstream;
 import dev.shunt.planner.OutdatedViews;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,7 +101,8 @@ public final class SetAsideRebuilds {
                 .findFirst();
         boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp);
         own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal, readersWait));
-        madeWay.removeIf(id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
+        madeWay.removeIf(
+                id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
         if (requestsUnderWay == 0 && readersWait) {
             inTheWay(journal).ifPresent(this::putBehind);
         }
@@ -145,8 +143,7 @@ public final class SetAsideRebuilds {
                                 .footprint()
                                 .overlapWith(running.migration().footprint())
                                 .isPresent())
-                        .filter(running ->
-                                running.migration().hold() ? !running.swapped() : canWait(running, own)))
+                        .filter(running -> running.migration().hold() ? !running.swapped() : canWait(running, own)))
                 .findFirst();
     }
 
@@ -188,7 +185,8 @@ public final class SetAsideRebuilds {
                         .overlapWith(rebuild.migration().footprint())
                         .isPresent())
                 .filter(queued -> journal.blockersOf(queued.id(), queued.claim()).stream()
-                        .allMatch(blocker -> blocker.migration() == rebuild.migration().id()))
+                        .allMatch(blocker ->
+                                blocker.migration() == rebuild.migration().id()))
                 .filter(queued -> !readersWait
                         || !queued.claim().builds()
                         || queued.claim().changesSameViewsAs(rebuild.migration().claim()))

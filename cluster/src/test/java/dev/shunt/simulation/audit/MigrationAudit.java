@@ -1,6 +1,5 @@
 package dev.shunt.simulation.audit;
 
-import dev.shunt.ledger.Journal;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -8,6 +7,7 @@ import dev.shunt.change.TableChange;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
@@ -188,7 +188,7 @@ public final class MigrationAudit implements Observer {
                                 .collect(Collectors.toSet()));
             }
             case Step.Dequeue step
-            when step.phase() == Phase.ROLLED_BACK && outgrown.contains(step.migration()) ->
+            when step.outcome() == Phase.ROLLED_BACK && outgrown.contains(step.migration()) ->
                 rolledBack.add(step.migration());
             case Step.Dequeue step -> {
                 world.check(

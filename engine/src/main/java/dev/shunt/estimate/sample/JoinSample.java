@@ -62,7 +62,8 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         return of(join, left, right, paired.scaled(pairs / paired.size()), partners, evenPart);
     }
 
-    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double partners, double evenPart) {
+    private static JoinSample of(
+            Source.Joined join, Side left, Side right, Sample paired, double partners, double evenPart) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matchesOfEach = paired.where(join.condition()).size() / left.size();

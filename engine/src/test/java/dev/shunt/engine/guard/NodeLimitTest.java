@@ -101,7 +101,8 @@ class NodeLimitTest {
         write(stored, id -> row(id, 0, ""));
         engine.limitWork(new WorkLimit(0, 900_000));
 
-        assertThat(allocatedBy(() -> assertStopped(() -> write(stored == 0 ? 2_000 : 400, id -> row(stored + id, 0, "")))))
+        assertThat(allocatedBy(() ->
+                        assertStopped(() -> write(stored == 0 ? 2_000 : 400, id -> row(stored + id, 0, "")))))
                 .isLessThan(15 << 20);
     }
 
