@@ -120,8 +120,7 @@ public final class CostModel {
     }
 
     public Forecast forecast() {
-        double upkeepSteps = count.total(work -> work.upkeepSteps);
-        double upkeep = secondsFor(upkeepSteps);
+        double upkeep = secondsFor(count.total(work -> work.upkeepSteps));
         double freed = freedShare();
         double spare =
                 Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() - freed + upkeep));

@@ -271,9 +271,7 @@ final class WorkCount {
         work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
 
-        // The cluster is keeping up with such a join, so it may well be that no write goes to its hot keys.
-        ChangedRows fewest =
-                changes(edge, this::leastTraffic).times(scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1);
+        ChangedRows fewest = changes(edge, this::leastTraffic).times(leastPart(edge));
         work.leastUpkeepSteps += fewest.rows() * (edge.stepsOfAChange() + probes);
         work.leastTraffic = combined(edge, work.leastTraffic, fewest.times(edge.writes.ofAChange() * edge.sharers));
     }
@@ -288,6 +286,12 @@ final class WorkCount {
             work.steps += ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
         }
         work.upkeepSteps += steps * turnover(edge.source(), this::traffic);
+        work.leastUpkeepSteps += steps * turnover(edge.source(), this::leastTraffic) * leastPart(edge);
+    }
+
+    /** If the cluster is keeping up with such a join, it may well be that no write goes to its hot keys. */
+    private double leastPart(InputWork edge) {
+        return scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1;
     }
 
     private double passesOver(Source source) {

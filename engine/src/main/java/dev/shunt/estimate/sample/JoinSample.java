@@ -70,7 +70,8 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
             double matched = Math.min(1, matchesOfEach);
             Sample kept = left.columns.scaled(
                     join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
-            return new JoinSample(kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1);
+            return new JoinSample(
+                    kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
