@@ -5,26 +5,37 @@ And after `DELETE 0` in an open transaction, its `COMMIT` removed the row that a
 
 **Cause.** The count was right when it was taken, but the commit did not depend on it.
 
-**Fix.** The lookup gives its commit point, and the commit depends on the keys as of then (`CountedRows`). On a conflict the keys that had rows are looked up
-again. If those are all still there, the commit is sent again, without the deletions that had found nothing. So an overwrite refuses nothing, and neither does
-a conflict that the ledger only suspects from a load's bounds.
+**A first fix** made the commit depend on the keys, and looked them up again after a conflict. It broke P23, as the second of two transactions that had counted
+one row failed with `40001`, and a large one also failed if a row came where it had counted none. And it left four holes: a load could be sent only once, so it was
+checked before its commit and not in it; a row that was overwritten all the time went unchecked after eight tries; so did all counts beyond 4 MiB; and a purge
+that had reserved its place counted rows that others deleted while it read.
 
-Two faults of that fix showed on three nodes:
-- A transaction that deleted an absent key twice still removed the row that another had inserted, as only the first deletion was left out. A key that the
-  transaction has already deleted now gets no second deletion.
-- A `DELETE` of 20,000 keys, on its own beside inserts of those keys, ended in `40001` two times of three: each of its eight counts was untrue by the commit.
-  After the first such refusal a statement of over 1 MiB now runs as a reading write, which goes ahead of the other writers. It then waits as `FLUSH` does.
+**Fix.** One part keeps the counts right, and another keeps transactions from failing.
+- *The ledger knows deletions apart from other writes* (`Deletions`). A commit depends on nobody's having deleted the rows that it counted. If one may have, the outcome
+  is `Recount`: the load stays open, the rows are looked up again, and the commit is sent again unless one is gone. No commit goes without its condition.
+  Counts beyond 4 MiB go to disk, and depend on their whole table, which is locked for the second try.
+- *A key without a row is not written*, as in PostgreSQL, so nothing depends on it. The connection's next read waits for the point of the lookup.
+- *The coordinator keeps locks* (`LockTable`), in memory only. A `DELETE` by key takes them before it counts, and any other deletion while it commits. So the
+  second waits for the first, and then counts none.
+- *A purge that has reserved its place* holds up no `DELETE` while it reads. Its client has heard nothing yet, so after the commit it leaves out what others
+  deleted meanwhile (`ReservedDeletions`).
 
 A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
 
-**Tests.** `OverlappingDeletesTest`, `DroppedTableIT`.
+**Tests.** `OverlappingDeletesTest`, `LargeTransactionIT`, `LoadsTest`, `LockTableTest`, `DroppedTableIT`.
 
-**Cost.** Without locks, a count that the client has already seen can be kept true only by refusing the commit. So a blind transaction now fails with `40001` if
-another has deleted a row that it counted. One of over 1 MiB also does if a row has come where it counted none, and looks its keys up twice.
-Each conflict costs two more rounds through the coordinator: beside five connections that overwrote one key, a `DELETE` of it took about 0.3 s on a busy machine.
-The reply to `pending`, of feature level 2, has one more field.
+**Where P23 cannot hold.** Let A be told `DELETE 1` in a transaction, and then stay silent. B deletes the same row, and must be answered within ten seconds.
+If B is told 0 and A rolls back, the row is there and always was. If B is told 1 and both commit, it was counted twice. So B must wait without limit, as in
+PostgreSQL, or one of them must be able to fail. A deadlock is the same case, and PostgreSQL fails one there too. Here B waits for 5 s, or 7 s if the holder has
+locked something meanwhile, and then takes the lock. The first to commit wins.
 
-**Still open.** The ledger knows that a key was written, but not whether it was deleted. Making these exact in this way would refuse writes that do no harm:
-- A load can be sent only once, so it is checked just before its commit and not in it. A large `DELETE` that has reserved its place is not seen until it commits.
-- After eight conflicts that each left the row there, the commit goes without a condition, just after a last lookup.
-- Only a transaction's first 4 MiB of counts are kept, some 60,000 keys.
+Locks are also lost with the coordinator, and it holds no more than a million keys. Logging them would cost each `DELETE` another flush, to spare a `40001` that any
+transaction can get in a failover.
+
+**Cost.**
+- A `DELETE` by key takes one more round to the coordinator, without the log. Any deletion can wait up to 7 s for another's open transaction.
+- Each deletion adds 8 bytes to the log, and the ledger keeps the last million.
+- A purge commits and says `40003` if it cannot learn what others deleted while it read: after 65,000 deleting transactions or a million keys, some of them within its
+  bounds, or after one load with over 100,000 deletions there.
+- `lock`, `unlock`, `deleted`, `Recount` and the deletions in a commit and in the ledger are new at feature level 2. At level 1 counts are exact too, but nothing is
+  locked, and any write of a counted key asks for a recount, so a key that is written all the time can fail a blind transaction.

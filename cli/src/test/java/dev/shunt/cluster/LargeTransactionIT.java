@@ -12,7 +12,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -278,6 +280,46 @@ class LargeTransactionIT {
                         .isZero();
             }
         }
+    }
+
+    @Test
+    void blindTransactionsThatDeleteTheSameRowsAllCommitAndCountEachOnce() throws Exception {
+        int rows = 40;
+        Callable<Integer> claimAll = () -> {
+            try (Connection connection = cluster.connect(0);
+                    Statement statement = connection.createStatement()) {
+                int claimed = 0;
+                for (int row = 0; row < rows; row++) {
+                    statement.execute("BEGIN");
+                    claimed += statement.executeUpdate("DELETE FROM items WHERE id = " + 2 * row);
+                    statement.execute("COMMIT");
+                }
+                return claimed;
+            }
+        };
+        int claimed = 0;
+        try (var threads = Executors.newFixedThreadPool(4)) {
+            for (Future<Integer> worker : threads.invokeAll(Collections.nCopies(4, claimAll))) {
+                claimed += worker.get();
+            }
+        }
+        assertThat(claimed).isEqualTo(rows);
+    }
+
+    @Test
+    void aPurgeDoesNotCountTheRowsThatOthersDeleteWhileItRuns() throws Exception {
+        try (var threads = Executors.newSingleThreadExecutor();
+                Statement purging = large.createStatement();
+                Statement deleting = other.createStatement()) {
+            Future<Integer> purge = threads.submit(() -> purging.executeUpdate("DELETE FROM items WHERE n = 1"));
+            int deleted = 0;
+            for (int row = 0; !purge.isDone(); row++) {
+                deleted += deleting.executeUpdate("DELETE FROM items WHERE id = " + 2 * row);
+            }
+            assertThat(deleted + purge.get()).isEqualTo(ROWS);
+        }
+        Postgres.execute(other, "FLUSH");
+        assertThat(Postgres.query(other, "TABLE items")).isEmpty();
     }
 
     private void assertTotal(long items, long n) throws SQLException {

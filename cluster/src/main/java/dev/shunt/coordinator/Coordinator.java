@@ -25,6 +25,7 @@ import dev.shunt.coordinator.placement.VoterKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.coordinator.traffic.DeleteLocks;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
 import dev.shunt.coordinator.traffic.PendingWrites;
@@ -54,6 +55,7 @@ final class Coordinator {
     private final SemanticsKeeper semantics;
     private final Generations generations;
     private final WriteIntake writes;
+    private final DeleteLocks locks;
     private final LoadKeeper loads;
     private final ReadPoints reads;
     private final Layouts layouts;
@@ -77,6 +79,7 @@ final class Coordinator {
         semantics = new SemanticsKeeper(term, roster, surroundings.planner());
         generations = new Generations(term, roster, pace, semantics);
         writes = new WriteIntake(term, roster, pace, generations);
+        locks = new DeleteLocks(term, writes);
         loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
@@ -111,13 +114,25 @@ final class Coordinator {
     void stop() {
         term.end();
         term.sources().stop();
+        locks.refuseAll();
         writes.refuseAll();
         reads.refuseAll();
         migrations.refuseAll();
     }
 
     CompletableFuture<WriteResult> write(WritePart part) {
-        return writes.submit(part);
+        return locks.submit(part);
+    }
+
+    DeleteLocks locks() {
+        return locks;
+    }
+
+    CompletableFuture<ToCoordinator.Deleted> deleted(ToCoordinator.FindDeleted request) {
+        if (!term.ledger().committed().covers(request.before())) {
+            throw LeaderTerm.notCoordinator();
+        }
+        return CompletableFuture.completedFuture(term.ledger().deleted(request));
     }
 
     CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
@@ -176,6 +191,7 @@ final class Coordinator {
     private void tick() {
         if (!term.hasEnded()) {
             term.wake();
+            locks.review();
             term.sources().review();
             term.loop().schedule(LeaderTerm.TICK, this::tick);
         }

@@ -57,6 +57,15 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.RECENT_WRITES,
                 (_, request) -> loop.submit(() -> current().recentWrites(request)));
         transport.serve(
+                ToCoordinator.LOCK,
+                (_, request) -> loop.submit(() -> current().locks().lock(request)));
+        transport.serve(
+                ToCoordinator.UNLOCK,
+                (_, request) -> loop.submit(() -> current().locks().unlock(request)));
+        transport.serve(
+                ToCoordinator.DELETED,
+                (_, request) -> loop.submit(() -> current().deleted(request)));
+        transport.serve(
                 ToCoordinator.RESERVE,
                 (_, request) -> loop.submit(() -> current().reserve(request)));
         transport.serve(

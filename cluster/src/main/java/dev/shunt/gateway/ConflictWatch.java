@@ -72,7 +72,7 @@ final class ConflictWatch implements AutoCloseable {
         keepRecentWrites();
         List<KeyBounds> bounds = boundsRead.build();
         if (boundsWritten.stream().anyMatch(other -> bounds.stream().anyMatch(other::overlaps))
-                || written.anyMatch(read::contains)
+                || written.stream().anyMatch(read::contains)
                 || conflicts(fetch(Optional.empty()), bounds)) {
             return Optional.empty();
         }

@@ -9,6 +9,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -129,6 +130,11 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
         return keyLookup.find(table, keys);
+    }
+
+    @Override
+    public RowLocks rowLocks() {
+        return writes.newLocks();
     }
 
     @Override

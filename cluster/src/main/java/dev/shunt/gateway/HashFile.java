@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Any number of hashes, in a temporary file. They are first added, and then read through the page cache. */
 final class HashFile implements AutoCloseable {
@@ -54,9 +54,9 @@ final class HashFile implements AutoCloseable {
     }
 
     /** Ends the adding. */
-    boolean anyMatch(LongPredicate test) {
+    LongStream stream() {
         map();
-        return IntStream.range(0, count).mapToLong(this::get).anyMatch(test);
+        return IntStream.range(0, count).mapToLong(this::get);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.shunt.gateway;
 
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Counts;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
 import dev.shunt.database.Snapshot;
@@ -13,6 +15,7 @@ import dev.shunt.load.LoadUploader;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
@@ -128,6 +131,10 @@ final class Loads {
         /** While it is present, it has all the reads. */
         private Optional<ConflictWatch> watch = Optional.empty();
 
+        private final Deletions.Builder deletions = new Deletions.Builder();
+        private Optional<ReservedDeletions> reservedDeletions = Optional.empty();
+        private Optional<Overtaken> overtaken = Optional.of(Overtaken.NONE);
+
         private long chargedBytes;
 
         OpenLoad(Upload upload, LongConsumer memory, boolean reserved) {
@@ -146,6 +153,8 @@ final class Loads {
                 memory.accept(moreBytes);
             }
             upload.add(change);
+            deletions.add(change);
+            reservedDeletions.ifPresent(own -> own.add(change));
             if (upload.isSliceFull()) {
                 await(sending);
                 sending = upload.sendSlice();
@@ -175,12 +184,30 @@ final class Loads {
         }
 
         @Override
-        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
+        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts) {
+            Deletions deleted = deletions.build(counts);
             LoadManifest manifest = finish();
             var write = new Write(tables, List.of(), List.of(), sourceOffset);
             return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
-                    .map(reads -> writes.send(write, reads, Optional.of(manifest), reserved))
+                    .map(reads -> writes.send(
+                            write,
+                            reads,
+                            deleted,
+                            Optional.of(manifest),
+                            reserved,
+                            point -> findOvertaken(point, deleted.keys().bounds())))
                     .orElseGet(Outcome.Conflict::new);
+        }
+
+        private void findOvertaken(CommitPoint commit, List<KeyBounds> deleted) {
+            if (reservedDeletions.isPresent() && !deleted.isEmpty()) {
+                overtaken = reservedDeletions.get().overtakenBefore(commit, deleted);
+            }
+        }
+
+        @Override
+        public Optional<Overtaken> overtaken() {
+            return overtaken;
         }
 
         @Override
@@ -191,7 +218,12 @@ final class Loads {
                     .toList();
             OpenLoad next = open(rerunMemory, true);
             try {
-                return new Rerun(next, reserve(new ToCoordinator.Reserve(next.upload.number(), bounds)));
+                boolean countsAreChecked = writes.tellsOfDeletions();
+                Snapshot place = reserve(new ToCoordinator.Reserve(next.upload.number(), bounds));
+                if (countsAreChecked) {
+                    next.reservedDeletions = Optional.of(new ReservedDeletions(coordinator, scratch, place.point()));
+                }
+                return new Rerun(next, place);
             } catch (RuntimeException e) {
                 next.close();
                 throw e;
@@ -203,6 +235,8 @@ final class Loads {
             open.remove(upload.number());
             watch.ifPresent(ConflictWatch::close);
             watch = Optional.empty();
+            reservedDeletions.ifPresent(ReservedDeletions::close);
+            reservedDeletions = Optional.empty();
             memory.accept(-chargedBytes);
             chargedBytes = 0;
         }

@@ -2,11 +2,13 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
@@ -24,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
@@ -36,6 +39,7 @@ final class WriteSender {
     private static final Duration PATIENCE_UNTIL_VISIBLE = Duration.ofMinutes(10);
 
     private static final int LEVEL_THAT_TELLS_OF_LOADS = 2;
+    private static final int LEVEL_THAT_TELLS_OF_DELETIONS = 2;
 
     private final long gateway;
     private final CoordinatorLink coordinator;
@@ -56,18 +60,35 @@ final class WriteSender {
     Outcome send(Write write) {
         var reads = new KeysRead.Builder();
         write.reads().forEach(reads::add);
-        return send(write, reads.build(), Optional.empty(), false);
+        var deletions = new Deletions.Builder();
+        write.changes().forEach(deletions::add);
+        return send(write, reads.build(), deletions.build(write.counts()), Optional.empty(), false, _ -> {});
+    }
+
+    synchronized RowLocks newLocks() {
+        return new RemoteLocks(coordinator, new WritePart.Id(gateway, ++lastSequence), tellsOfDeletions());
+    }
+
+    boolean tellsOfDeletions() {
+        return featureLevel.getAsInt() >= LEVEL_THAT_TELLS_OF_DELETIONS;
     }
 
     /**
-     * @param reads stands for the write's own list of them
+     * @param reads stands for the write's own list of them, and {@code deletions} for its counts
      * @param reserved whether the load has reserved its place, and so is applied as a large one whatever its size
+     * @param committed is told at once, before any wait for the write to show
      */
-    Outcome send(Write write, KeysRead reads, Optional<LoadManifest> load, boolean reserved) {
-        long[] tables = write.tables().stream()
-                .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
-                .toArray();
-        Outcome outcome = deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load));
+    Outcome send(
+            Write write,
+            KeysRead reads,
+            Deletions deletions,
+            Optional<LoadManifest> load,
+            boolean reserved,
+            Consumer<CommitPoint> committed) {
+        Outcome outcome = decide(write, reads, deletions, load);
+        if (outcome instanceof Outcome.Committed(CommitPoint point)) {
+            committed.accept(point);
+        }
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point)
                 && (reserved
@@ -76,6 +97,26 @@ final class WriteSender {
             awaitVisible(point);
         }
         return outcome;
+    }
+
+    private Outcome decide(Write write, KeysRead reads, Deletions deletions, Optional<LoadManifest> load) {
+        long[] tables = write.tables().stream()
+                .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
+                .toArray();
+        if (tellsOfDeletions()) {
+            return deliver(
+                    write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load, Optional.of(deletions)));
+        }
+        // The ledger of an earlier release can only refuse any write of a counted key, and closes a load that it
+        // refuses.
+        KeysRead counted = deletions.counted();
+        Outcome outcome =
+                deliver(write, new WritePart.Conditions(tables, reads.plus(counted), write.sourceOffset(), load));
+        return outcome instanceof Outcome.Conflict
+                        && load.isEmpty()
+                        && !counted.tables().isEmpty()
+                ? new Outcome.Recount()
+                : outcome;
     }
 
     static void checkSize(RowChange change) {

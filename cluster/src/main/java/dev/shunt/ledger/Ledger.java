@@ -253,6 +253,12 @@ public final class Ledger implements LogApplier {
         return new ToCoordinator.RecentWrites(transactions.recentKeys().after(points), committed(), paused);
     }
 
+    public synchronized ToCoordinator.Deleted deleted(ToCoordinator.FindDeleted request) {
+        return new ToCoordinator.Deleted(transactions
+                .recentDeletions()
+                .flatMap(recent -> recent.between(request.after(), request.before(), request.bounds())));
+    }
+
     public synchronized KeptFiles keptFiles() {
         return transactions.keptFiles();
     }

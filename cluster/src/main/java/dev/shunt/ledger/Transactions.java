@@ -4,6 +4,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
@@ -12,6 +13,7 @@ import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -34,10 +36,18 @@ final class Transactions {
             List<Staged> staged,
             List<SourceOffsets.Move> sourceOffsets,
             OpenLoads.Saved loads,
-            Optional<LargeLoad.Saved> largeLoad) {}
+            Optional<LargeLoad.Saved> largeLoad,
+            @Since(2) Optional<RecentKeys.Saved> recentDeletions) {}
 
     static final Saved EMPTY = new Saved(
-            Backlog.EMPTY, RecentKeys.EMPTY, List.of(), List.of(), List.of(), OpenLoads.EMPTY, Optional.empty());
+            Backlog.EMPTY,
+            RecentKeys.EMPTY,
+            List.of(),
+            List.of(),
+            List.of(),
+            OpenLoads.EMPTY,
+            Optional.empty(),
+            Optional.empty());
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
@@ -46,10 +56,13 @@ final class Transactions {
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final SourceOffsets sourceOffsets;
     private Optional<LargeLoad> largeLoad;
+    /** From the first commit that lists its deletions, as earlier releases cannot keep these. */
+    private Optional<RecentKeys> recentDeletions;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
+        recentDeletions = saved.recentDeletions.map(RecentKeys::new);
         outcomes = new Outcomes(saved.outcomes);
         loads = new OpenLoads(saved.loads);
         largeLoad = saved.largeLoad.map(LargeLoad::new);
@@ -65,7 +78,8 @@ final class Transactions {
                 List.copyOf(staged.values()),
                 sourceOffsets.save(),
                 loads.save(),
-                largeLoad.map(LargeLoad::save));
+                largeLoad.map(LargeLoad::save),
+                recentDeletions.map(RecentKeys::save));
     }
 
     List<SourceOffset> sourceOffsetsAt(CommitPoint point) {
@@ -83,6 +97,10 @@ final class Transactions {
 
     RecentKeys recentKeys() {
         return recentKeys;
+    }
+
+    Optional<RecentKeys> recentDeletions() {
+        return recentDeletions;
     }
 
     OpenLoads loads() {
@@ -195,11 +213,21 @@ final class Transactions {
             return new WriteResult.Staged();
         }
         staged.remove(id);
+        if (part.deletions().filter(this::needsRecount).isPresent()) {
+            // Its load stays open, for the next try.
+            outcomes.remember(id, new Outcome.Recount());
+            return new WriteResult.Decided(new Outcome.Recount());
+        }
         boolean lost = part.load().isPresent()
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
         Outcome outcome =
                 lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, largeRows);
+        if (outcome instanceof Outcome.Committed(CommitPoint point)) {
+            recentDeletions.ifPresent(recent -> deletedBy(part, blocks)
+                    .filter(keys -> !keys.bounds().isEmpty())
+                    .forEach(keys -> recent.add(point, keys)));
+        }
         if (hasReserved(part)) {
             largeLoad
                     .orElseThrow()
@@ -210,6 +238,21 @@ final class Transactions {
         }
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
+    }
+
+    private boolean needsRecount(Deletions deletions) {
+        if (recentDeletions.isEmpty()) {
+            recentDeletions = Optional.of(new RecentKeys(new RecentKeys.Saved(backlog.end(), List.of(), List.of())));
+        }
+        return recentDeletions.get().conflictsWith(deletions.counted());
+    }
+
+    private static Stream<KeysWritten> deletedBy(WritePart part, List<ChangeBlock> blocks) {
+        return part.deletions()
+                .map(Deletions::keys)
+                .or(() -> part.load().map(LoadManifest::keys))
+                .map(Stream::of)
+                .orElseGet(() -> blocks.stream().map(KeysWritten::of));
     }
 
     private Outcome decide(

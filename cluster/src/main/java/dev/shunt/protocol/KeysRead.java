@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The keys that a transaction depends on. It does not commit if one has been written since it was read.
@@ -16,6 +18,15 @@ import java.util.Map;
  */
 public record KeysRead(List<OfTable> tables, long[] hashes, long[] readAt) {
     public static final KeysRead NONE = new KeysRead(List.of(), new long[0], new long[0]);
+
+    public KeysRead plus(KeysRead more) {
+        return new KeysRead(
+                Stream.concat(tables.stream(), more.tables.stream()).toList(),
+                LongStream.concat(LongStream.of(hashes), LongStream.of(more.hashes))
+                        .toArray(),
+                LongStream.concat(LongStream.of(readAt), LongStream.of(more.readAt))
+                        .toArray());
+    }
 
     /** Unless they are {@code listed} among the hashes, every key within the bounds counts as read. */
     public record OfTable(KeyBounds bounds, CommitPoint earliest, boolean listed) {}

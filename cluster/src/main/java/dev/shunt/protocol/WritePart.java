@@ -5,6 +5,7 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.Since;
 import java.util.Optional;
 
 /**
@@ -26,9 +27,19 @@ public record WritePart(
     /**
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
      * @param load the rows, if they are in files and not in the pieces
+     * @param deletions without them, it may have deleted any key that it writes
      */
     public record Conditions(
-            long[] tables, KeysRead reads, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
+            long[] tables,
+            KeysRead reads,
+            Optional<SourceOffset> sourceOffset,
+            Optional<LoadManifest> load,
+            @Since(2) Optional<Deletions> deletions) {
+        public Conditions(
+                long[] tables, KeysRead reads, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
+            this(tables, reads, sourceOffset, load, Optional.empty());
+        }
+
         public Conditions(long[] tables, KeysRead reads) {
             this(tables, reads, Optional.empty(), Optional.empty());
         }
@@ -48,8 +59,16 @@ public record WritePart(
         return commitIf.flatMap(Conditions::load);
     }
 
+    public Optional<Deletions> deletions() {
+        return commitIf.flatMap(Conditions::deletions);
+    }
+
     public int size() {
         return changes.bytes().length
+                + deletions()
+                        .map(all -> Long.BYTES
+                                * (all.keys().hashCount() + 2 * all.counted().hashes().length))
+                        .orElse(0)
                 + load().map(load -> (int) load.files().count() * LoadFile.RECORD_BYTES
                                 + Long.BYTES * load.keys().hashCount())
                         .orElse(0)

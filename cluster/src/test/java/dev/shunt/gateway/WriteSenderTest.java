@@ -3,9 +3,11 @@ package dev.shunt.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Counts;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadManifest;
@@ -57,7 +59,13 @@ class WriteSenderTest implements Transport {
         var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
         var write = new Write(List.of(), List.of(), List.of(), Optional.empty());
         assertThat(new WriteSender(1, link, () -> 2, Duration.ZERO)
-                        .send(write, KeysRead.NONE, Optional.of(load), false))
+                        .send(
+                                write,
+                                KeysRead.NONE,
+                                new Deletions.Builder().build(Counts.NONE),
+                                Optional.of(load),
+                                false,
+                                _ -> {}))
                 .isEqualTo(COMMITTED);
     }
 

@@ -9,6 +9,7 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
@@ -105,6 +106,31 @@ class LoadsTest {
         commitLoad(STAYING_HOLDERS, keys(true, 10, 20));
         assertThat(commitRow(read(TABLE, 20))).isEqualTo(new Outcome.Conflict());
         assertThat(commitRow(read(TABLE, 15))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void onlyADeletionAsksForARecountAndTheLoadCanThenBeSentAgain() {
+        apply(new Step.OpenLoad(1));
+        var overwrite = new ChangeBlock.Builder();
+        overwrite.add(new RowChange(TABLE, new byte[] {1}, new byte[] {1}));
+        commit(overwrite.build(), deleting(keys(true), KeysRead.NONE, Optional.empty()));
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 1), read(TABLE, 1), Optional.empty())))
+                .isInstanceOf(Outcome.Committed.class);
+
+        var load = Optional.of(new LoadManifest(1, keys(false, 1), List.of(List.of())));
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 1), read(TABLE, 1), load)))
+                .isEqualTo(new Outcome.Recount());
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 2), read(TABLE, 2), load)))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static WritePart.Conditions deleting(KeysWritten keys, KeysRead counted, Optional<LoadManifest> load) {
+        return new WritePart.Conditions(
+                new long[0],
+                KeysRead.NONE,
+                Optional.empty(),
+                load,
+                Optional.of(new Deletions(keys, counted, Optional.empty())));
     }
 
     private static KeysWritten keys(boolean withHashes, int... keys) {

@@ -2,6 +2,7 @@ package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -32,6 +33,9 @@ public interface Database {
      * @param keys from {@code KeyCodec}; at least one
      */
     FoundKeys findKeys(Store.Table table, List<byte[]> keys);
+
+    /** For one transaction. The caller closes it. */
+    RowLocks rowLocks();
 
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);
@@ -72,6 +76,10 @@ public interface Database {
 
         /** A key that the write depends on was written since it was read, or its source offset has moved. Nothing was committed. */
         record Conflict() implements Outcome {}
+
+        /** A row that it counted may have been deleted since. Nothing was committed, and it may be sent again, even a load. */
+        @Since(2)
+        record Recount() implements Outcome {}
 
         /** A table was redefined since the rows were checked. Nothing was committed. */
         record StaleCatalog() implements Outcome {}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** A transaction whose changes leave memory as they come. It is for one thread, and every method may block. */
 public interface Load extends AutoCloseable {
@@ -18,8 +19,18 @@ public interface Load extends AutoCloseable {
     /** Gives all the changes so far back, those of each key in order. */
     void recall(Consumer<RowChange> action);
 
-    /** As {@link Database#commit}. Only closing may follow. */
-    Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset);
+    /** As {@link Database#commit}. It can be repeated only if the outcome asks for a recount. */
+    Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts);
+
+    /**
+     * After the commit of a {@link #rerun}, the rows that it deletes and that others deleted while it read. Those did not wait
+     * for it, and have counted them. Empty if that could not be found out.
+     */
+    Optional<Overtaken> overtaken();
+
+    record Overtaken(long rows, Predicate<RowChange> includes) {
+        public static final Overtaken NONE = new Overtaken(0, _ -> false);
+    }
 
     /**
      * Begins the transaction again after a conflict, in a way that cannot conflict: it takes its place in the order of

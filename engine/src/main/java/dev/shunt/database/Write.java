@@ -19,7 +19,8 @@ public record Write(
         List<Catalog.Writable> tables,
         List<RowChange> changes,
         List<KeyRead> reads,
-        Optional<SourceOffset> sourceOffset) {
+        Optional<SourceOffset> sourceOffset,
+        Counts counts) {
     /** The most that one change's key and row may hold together. */
     public static final int MAX_ROW_BYTES = 2 << 20;
 
@@ -28,6 +29,14 @@ public record Write(
 
     /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
     public static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
+
+    public Write(
+            List<Catalog.Writable> tables,
+            List<RowChange> changes,
+            List<KeyRead> reads,
+            Optional<SourceOffset> sourceOffset) {
+        this(tables, changes, reads, sourceOffset, Counts.NONE);
+    }
 
     public static void checkSize(RowChange change, int mostBytes) {
         if (change.key().length + change.row().length > mostBytes) {

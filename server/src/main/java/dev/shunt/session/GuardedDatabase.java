@@ -12,6 +12,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -62,6 +63,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
         login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.findKeys(table, keys);
+    }
+
+    @Override
+    public RowLocks rowLocks() {
+        login.require(Role.WRITE, "writing");
+        return database.rowLocks();
     }
 
     @Override

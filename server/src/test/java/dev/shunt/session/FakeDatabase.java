@@ -4,10 +4,12 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Counts;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Load;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
@@ -63,6 +65,7 @@ public final class FakeDatabase implements Database {
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
     private final AtomicLong rowsScanned = new AtomicLong();
     private final Map<String, StoreId> storeIds = new HashMap<>();
+    private final Map<Key, Long> deletedAt = new HashMap<>();
     private Map<Key, Row> committed = Map.of();
     private long position;
     private Map<Key, Row> published = Map.of();
@@ -172,6 +175,29 @@ public final class FakeDatabase implements Database {
         return new FoundKeys(new CommitPoint(position), present);
     }
 
+    /** Each is lost at once. */
+    @Override
+    public RowLocks rowLocks() {
+        return new RowLocks() {
+            @Override
+            public long number() {
+                return 0;
+            }
+
+            @Override
+            public void lock(StoreId table, List<byte[]> keys) {}
+
+            @Override
+            public void lockTable(StoreId table) {}
+
+            @Override
+            public void unlock(StoreId table, List<byte[]> keys) {}
+
+            @Override
+            public void close() {}
+        };
+    }
+
     @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
         return flush ? flushedSnapshot() : snapshot(atLeast);
@@ -194,11 +220,25 @@ public final class FakeDatabase implements Database {
                 return new Outcome.Conflict();
             }
         }
+        if (write.counts().rows().stream()
+                        .anyMatch(row -> deletedAt.getOrDefault(new Key(row.table(), ByteBuffer.wrap(row.key())), 0L)
+                                > row.readAt().position())
+                || deletedAt.entrySet().stream()
+                        .anyMatch(deleted -> deleted.getValue()
+                                > write.counts()
+                                        .tables()
+                                        .getOrDefault(deleted.getKey().table(), new CommitPoint(position))
+                                        .position())) {
+            return new Outcome.Recount();
+        }
         position++;
         lastWrite = write;
         committed = new HashMap<>(committed);
         for (RowChange change : write.changes()) {
             committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
+            if (change.deletes()) {
+                deletedAt.put(new Key(change.table(), ByteBuffer.wrap(change.key())), position);
+            }
         }
         write.sourceOffset().ifPresent(next -> sourceOffsets.put(next.name(), next));
         return new Outcome.Committed(new CommitPoint(position));
@@ -283,8 +323,13 @@ public final class FakeDatabase implements Database {
         }
 
         @Override
-        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
-            return FakeDatabase.this.commit(new Write(tables, changes, reads, sourceOffset));
+        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts) {
+            return FakeDatabase.this.commit(new Write(tables, changes, reads, sourceOffset, counts));
+        }
+
+        @Override
+        public Optional<Overtaken> overtaken() {
+            return Optional.of(Overtaken.NONE);
         }
 
         @Override

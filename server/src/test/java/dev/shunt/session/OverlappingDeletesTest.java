@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DELETE by key that commits has removed as many rows as it said. */
 class OverlappingDeletesTest {
@@ -72,11 +73,31 @@ class OverlappingDeletesTest {
     @Test
     void aRowThatItTwiceDidNotCountStays() throws SQLException {
         execute(one, "BEGIN; DELETE FROM item WHERE id = 5");
-        execute(two, "INSERT INTO item (id) VALUES (5)");
         assertThat(delete(one, "5")).isZero();
+        execute(two, "INSERT INTO item (id) VALUES (5)");
 
         execute(one, "COMMIT");
         assertThat(ids()).isEqualTo("1;2;5");
+    }
+
+    @Test
+    void aSecondDeleteCountsTheRowThatHasComeSinceTheFirst() throws SQLException {
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 5");
+        execute(two, "INSERT INTO item (id) VALUES (5)");
+        assertThat(delete(one, "5")).isOne();
+
+        execute(one, "COMMIT");
+        assertThat(ids()).isEqualTo("1;2");
+    }
+
+    @Test
+    void aRowThatItFoundGoneIsNotReadAfterwards() throws SQLException {
+        assertThat(ids()).isEqualTo("1;2");
+        execute(two, "DELETE FROM item WHERE id = 1");
+        execute(one, "BEGIN");
+        assertThat(delete(one, "1")).isZero();
+
+        assertThat(rows(one, "SELECT id FROM item")).isEqualTo("2");
     }
 
     @Test
@@ -86,17 +107,45 @@ class OverlappingDeletesTest {
         Write coming = rig.database().lastWrite();
         execute(one, "DELETE FROM tag WHERE name = 'a'");
         List<Write> turns = List.of(coming, rig.database().lastWrite());
-        execute(one, "INSERT INTO tag VALUES ('b')");
+        List<String> others =
+                IntStream.range(0, 3_000).mapToObj("'%0500d'"::formatted).toList();
+        execute(one, "INSERT INTO tag VALUES (" + String.join("), (", others) + ")");
         var lookups = new AtomicInteger();
         rig.database().beforeLookup(() -> commitAgain(turns.get(lookups.getAndIncrement() % 2)));
 
-        String others =
-                IntStream.range(0, 3_000).mapToObj("'%0500d'"::formatted).collect(Collectors.joining(","));
         try (Statement statement = two.createStatement()) {
-            assertThat(statement.executeUpdate("DELETE FROM tag WHERE name IN ('a', 'b', " + others + ")"))
-                    .isOne();
+            assertThat(statement.executeUpdate("DELETE FROM tag WHERE name IN ('a', " + String.join(",", others) + ")"))
+                    .isEqualTo(others.size());
         }
         assertThat(rows(two, "SELECT name FROM tag")).isEmpty();
+    }
+
+    @Test
+    void aRowThatIsOverwrittenAllTheTimeIsStillCountedOnce() throws SQLException {
+        Write overwrite = rig.database().lastWrite();
+        execute(one, "DELETE FROM item WHERE id = 2");
+        Write rival = rig.database().lastWrite();
+        commitAgain(overwrite);
+        execute(one, "BEGIN; DELETE FROM item WHERE id = 2");
+        var commits = new AtomicInteger();
+        beforeEachCommit(() -> commitAgain(commits.incrementAndGet() <= 8 ? overwrite : rival));
+
+        String outcome = outcome(one, "COMMIT");
+
+        assertThat(outcome.equals("40001")).isEqualTo(commits.get() > 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void everyCountIsCheckedHoweverManyThereAre(boolean rivalTakesACountedRow) throws SQLException {
+        String many = IntStream.range(10, 80_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        execute(one, "INSERT INTO item (id) VALUES (" + many.replace(",", "),(") + ")");
+        execute(one, "BEGIN");
+        assertThat(delete(one, many)).isEqualTo(79_990);
+        assertThat(delete(one, "1")).isOne();
+        assertThat(delete(two, rivalTakesACountedRow ? "1" : "2")).isOne();
+
+        assertThat(outcome(one, "COMMIT").equals("40001")).isEqualTo(rivalTakesACountedRow);
     }
 
     @Test
@@ -130,7 +179,6 @@ class OverlappingDeletesTest {
     }
 
     @Test
-    @ExpectedToFail("K5: a transaction of over 1 MiB can count a row that another deletes just as it commits")
     void aLargeTransactionThatIsOvertakenAsItCommitsIsRefused() throws SQLException {
         execute(one, "DELETE FROM item WHERE id = 2");
         Write rival = rig.database().lastWrite();
@@ -143,8 +191,6 @@ class OverlappingDeletesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "K5: a transaction of over 1 MiB fails if a row comes where it counted none, even if it overwrites it")
     void aLargeTransactionThatReplacesARowDoesNotConflictWithAnInsert() throws SQLException {
         execute(one, "BEGIN; DELETE FROM item WHERE id = 7");
         execute(one, "INSERT INTO item (id, name) VALUES (7, repeat('x', 1100000))");
@@ -157,6 +203,14 @@ class OverlappingDeletesTest {
         rig.database().beforeCommit(() -> {
             rig.database().beforeCommit(() -> {});
             commitAgain(rival);
+        });
+    }
+
+    private void beforeEachCommit(Runnable action) {
+        rig.database().beforeCommit(() -> {
+            rig.database().beforeCommit(() -> {});
+            action.run();
+            beforeEachCommit(action);
         });
     }
 

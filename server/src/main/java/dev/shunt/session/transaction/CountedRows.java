@@ -1,114 +1,180 @@
 package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Counts;
+import dev.shunt.database.Database;
 import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * What a transaction's DELETEs by key have told the client, so that it removes no other rows than they counted.
+ * The rows that a transaction's DELETEs by key have counted, so that no other counts them too.
  *
- * <p>The commit depends on these keys, but another's write of one need not refuse it: they are looked up again. If each row
- * that was counted is still there, the commit is sent again, without the deletions that had found none.
+ * <p>They are locked first, so another DELETE waits, as in PostgreSQL. But a lock can be lost, so the commit also depends on
+ * nobody's having deleted them. If the ledger suspects that, they are counted again, and only one that is gone refuses it.
  */
 final class CountedRows {
-    /** The ledger knows that a key was written, and not how. So a row that is overwritten all the time could never go. */
-    private static final int MOST_CONDITIONAL_COMMITS = 8;
+    private static final int MOST_COMMITS = 16;
 
-    /** A transaction of any size must take a bounded amount of memory. */
-    private static final long MOST_BYTES = 4 << 20;
+    /** A transaction of any size must take a bounded amount of memory, and of the log. */
+    private static final long MOST_LISTED_BYTES = 4 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 56;
 
     /** {@code place} is that of the deletion among the transaction's changes. */
-    record Count(long place, Store.Table table, byte[] key, boolean present, CommitPoint at) {
+    record Count(long place, Store.Table table, byte[] key, CommitPoint at) {
         long bytes() {
             return key.length + ENTRY_OVERHEAD_BYTES;
         }
     }
 
-    private final BiFunction<Store.Table, List<byte[]>, FoundKeys> lookup;
+    private final Database database;
+    private final Cancellation cancellation;
     private final LongConsumer memory;
-    private final List<Count> counts = new ArrayList<>();
+    private final List<Count> listed = new ArrayList<>();
+    private final Map<StoreId, SpilledCounts> spilled = new HashMap<>();
+    private Optional<RowLocks> locks = Optional.empty();
     private long bytes;
 
-    CountedRows(BiFunction<Store.Table, List<byte[]>, FoundKeys> lookup, LongConsumer memory) {
-        this.lookup = lookup;
+    CountedRows(Database database, Cancellation cancellation, LongConsumer memory) {
+        this.database = database;
+        this.cancellation = cancellation;
         this.memory = memory;
     }
 
+    /** Whether any key has been looked up, with or without a row. */
+    boolean hasLooked() {
+        return locks.isPresent();
+    }
+
+    /** Those that have rows stay locked. */
+    FoundKeys lockAndFind(Store.Table table, List<byte[]> keys) {
+        locks = locks.or(() -> Optional.of(database.rowLocks()));
+        List<byte[]> unwanted = keys;
+        try {
+            FoundKeys found = cancellation.interruptibly(() -> {
+                locks.orElseThrow().lock(table.id(), keys);
+                return database.findKeys(table, keys);
+            });
+            unwanted = IntStream.range(0, keys.size())
+                    .filter(i -> !found.present()[i])
+                    .mapToObj(keys::get)
+                    .toList();
+            return found;
+        } finally {
+            if (!unwanted.isEmpty()) {
+                locks.orElseThrow().unlock(table.id(), unwanted);
+            }
+        }
+    }
+
     void add(Count count) {
-        if (bytes + count.bytes() <= MOST_BYTES) {
-            counts.add(count);
+        if (bytes + count.bytes() <= MOST_LISTED_BYTES) {
+            listed.add(count);
             bytes += count.bytes();
             memory.accept(count.bytes());
+        } else {
+            spilled.computeIfAbsent(count.table.id(), _ -> new SpilledCounts(database.scratchMap(memory), count))
+                    .add(count);
         }
     }
 
     /** Forgets those of the changes that have been rolled back. */
     void keepBelow(long place) {
-        long before = bytes;
-        while (!counts.isEmpty() && counts.getLast().place >= place) {
-            bytes -= counts.removeLast().bytes();
+        var dropped = new ArrayList<Count>();
+        while (!listed.isEmpty() && listed.getLast().place >= place) {
+            dropped.add(listed.removeLast());
         }
-        if (bytes < before) {
-            memory.accept(bytes - before);
+        if (!dropped.isEmpty()) {
+            long freed = dropped.stream().mapToLong(Count::bytes).sum();
+            bytes -= freed;
+            memory.accept(-freed);
+            byTable(dropped).forEach((table, counts) -> locks.ifPresent(held -> held.unlock(table, keysOf(counts))));
         }
+        spilled.values().removeIf(counts -> !counts.keepBelow(place));
     }
 
-    /** Empty, with nothing committed, if a count has become untrue. */
-    Optional<Outcome> commit(WriteBuffer buffer, List<Catalog.Writable> tables) {
-        if (counts.isEmpty() || buffer.load().isPresent()) {
-            // A load can be sent only once, and with all its changes, so a harmless write would refuse it for good.
-            return confirmed(counts).map(_ -> buffer.commit(tables, Optional.empty()));
-        }
-        List<Count> conditions = counts;
-        Set<Long> leftOut = new HashSet<>();
-        for (int attempt = 0; attempt < MOST_CONDITIONAL_COMMITS; attempt++) {
-            List<Write.KeyRead> reads = conditions.stream()
-                    .map(count -> new Write.KeyRead(count.table.id(), count.key, count.at))
-                    .toList();
-            Outcome outcome = buffer.commitWithout(leftOut, tables, reads);
-            if (!(outcome instanceof Outcome.Conflict) || conditions.isEmpty()) {
-                return Optional.of(outcome);
-            }
-            conditions.stream().filter(count -> !count.present).forEach(count -> leftOut.add(count.place));
-            Optional<List<Count>> renewed =
-                    confirmed(conditions.stream().filter(Count::present).toList());
-            if (renewed.isEmpty()) {
-                return Optional.empty();
-            }
-            conditions = renewed.get();
-        }
-        return Optional.of(buffer.commitWithout(leftOut, tables, List.of()));
+    /** Ends the transaction. */
+    void clear() {
+        locks.ifPresent(RowLocks::close);
+        locks = Optional.empty();
+        spilled.values().forEach(SpilledCounts::close);
+        spilled.clear();
+        keepBelow(0);
     }
 
-    /** The same counts as of now, unless one of them no longer holds. */
-    private Optional<List<Count>> confirmed(List<Count> earlier) {
-        var renewed = new ArrayList<Count>();
-        for (List<Count> ofTable : earlier.stream()
-                .collect(Collectors.groupingBy(count -> count.table.id()))
-                .values()) {
-            FoundKeys found = lookup.apply(
-                    ofTable.getFirst().table, ofTable.stream().map(Count::key).toList());
-            for (int i = 0; i < ofTable.size(); i++) {
-                Count count = ofTable.get(i);
-                if (found.present()[i] != count.present) {
-                    return Optional.empty();
-                }
-                renewed.add(new Count(count.place, count.table, count.key, count.present, found.point()));
+    /** Gives {@link Outcome.Recount}, with nothing committed, if a count has become untrue. */
+    Outcome commit(WriteBuffer buffer, List<Catalog.Writable> tables) {
+        // At feature level 1 a load can be sent only once, and an overwrite since the count would refuse it.
+        boolean holds = buffer.load().isEmpty() || recountListed();
+        for (int attempt = 1; holds; attempt++) {
+            Outcome outcome = buffer.commit(tables, Optional.empty(), counts());
+            if (!(outcome instanceof Outcome.Recount) || attempt == MOST_COMMITS) {
+                return outcome;
             }
+            holds = spilled.values().stream().allMatch(this::recount) && recountListed();
         }
-        return Optional.of(renewed);
+        return new Outcome.Recount();
+    }
+
+    private Counts counts() {
+        return new Counts(
+                locks.map(RowLocks::number),
+                listed.stream()
+                        .map(count -> new Write.KeyRead(count.table.id(), count.key, count.at))
+                        .toList(),
+                spilled.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, table -> table.getValue().countedAt())));
+    }
+
+    private boolean recountListed() {
+        for (List<Count> counts : byTable(listed).values()) {
+            Store.Table table = counts.getFirst().table;
+            Optional<CommitPoint> point = findAll(table, keysOf(counts));
+            if (point.isEmpty()) {
+                return false;
+            }
+            listed.replaceAll(count -> count.table.id().equals(table.id())
+                    ? new Count(count.place, table, count.key, point.get())
+                    : count);
+        }
+        return true;
+    }
+
+    /** Any deletion from their table refuses the commit, so all must wait until that has been sent again. */
+    private boolean recount(SpilledCounts counts) {
+        return cancellation.interruptibly(() -> {
+                    locks.orElseThrow().lockTable(counts.table().id());
+                    return true;
+                })
+                && counts.recount(keys -> findAll(counts.table(), keys));
+    }
+
+    /** A point at which they all have rows, unless one has none. */
+    private Optional<CommitPoint> findAll(Store.Table table, List<byte[]> keys) {
+        FoundKeys found = cancellation.interruptibly(() -> database.findKeys(table, keys));
+        return Optional.of(found.point())
+                .filter(_ -> IntStream.range(0, keys.size()).allMatch(i -> found.present()[i]));
+    }
+
+    private static Map<StoreId, List<Count>> byTable(List<Count> counts) {
+        return counts.stream().collect(Collectors.groupingBy(count -> count.table.id()));
+    }
+
+    private static List<byte[]> keysOf(List<Count> counts) {
+        return counts.stream().map(Count::key).toList();
     }
 }

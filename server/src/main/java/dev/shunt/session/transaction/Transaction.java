@@ -14,6 +14,7 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ public final class Transaction {
     private WriteBuffer buffer;
     private final CountedRows counted;
     private boolean lastLoadMiscounted;
+    private Optional<Load.Overtaken> lastOvertaken = Optional.of(Load.Overtaken.NONE);
 
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
@@ -71,7 +73,7 @@ public final class Transaction {
         this.cancellation = cancellation;
         this.memory = memory.open(cancellation);
         this.buffer = new WriteBuffer(database, this.memory::charge, LOAD_BYTES);
-        this.counted = new CountedRows(this::findKeys, this.memory::charge);
+        this.counted = new CountedRows(database, cancellation, this.memory::charge);
     }
 
     public Isolation isolation() {
@@ -101,7 +103,7 @@ public final class Transaction {
 
     /** Whether discarding it would lose nothing that a statement has done. */
     public boolean isUntouched() {
-        return held == null && !hasWrites();
+        return held == null && !hasWrites() && !counted.hasLooked();
     }
 
     public boolean hasWrites() {
@@ -243,34 +245,43 @@ public final class Transaction {
 
     /** Writes deletions of distinct keys, and counts the rows that they find after all acknowledged writes and its own. */
     public long delete(Store.Table table, List<RowChange> deletions) {
-        if (deletions.isEmpty()) {
-            return 0;
-        }
-        Database.FoundKeys found =
-                findKeys(table, deletions.stream().map(RowChange::key).toList());
         Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
+        var unknown = new ArrayList<RowChange>();
         long rows = 0;
-        for (int i = 0; i < deletions.size(); i++) {
-            byte[] key = deletions.get(i).key();
-            Optional<byte[]> own = uncommitted.map(changed -> changed.latest(key, buffer.size()));
-            boolean present = own.map(row -> row.length > 0).orElse(found.present()[i]);
-            if (own.isPresent() && !present) {
-                // The commit may leave out the first deletion, to spare a row that has come since. A second would
-                // remove it.
-                continue;
+        for (RowChange deletion : deletions) {
+            Optional<byte[]> own = uncommitted.map(changed -> changed.latest(deletion.key(), buffer.size()));
+            if (own.isEmpty()) {
+                unknown.add(deletion);
+            } else if (own.get().length > 0) {
+                write(deletion);
+                rows++;
             }
-            // With a snapshot held, every write depends on its key anyway.
-            if (own.isEmpty() && held == null) {
-                counted.add(new CountedRows.Count(buffer.size(), table, key, present, found.point()));
-            }
-            write(deletions.get(i));
-            rows += present ? 1 : 0;
         }
-        return rows;
+        return unknown.isEmpty() ? rows : rows + deleteCommitted(table, unknown);
     }
 
-    private Database.FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
-        return cancellation.interruptibly(() -> database.findKeys(table, keys));
+    private long deleteCommitted(Store.Table table, List<RowChange> deletions) {
+        Database.FoundKeys found = counted.lockAndFind(
+                table, deletions.stream().map(RowChange::key).toList());
+        long rows = 0;
+        for (int i = 0; i < deletions.size(); i++) {
+            RowChange deletion = deletions.get(i);
+            if (held != null) {
+                // With a snapshot held, every write depends on its key anyway.
+                write(deletion);
+            } else if (found.present()[i]) {
+                counted.add(new CountedRows.Count(buffer.size(), table, deletion.key(), found.point()));
+                write(deletion);
+            }
+            rows += found.present()[i] ? 1 : 0;
+        }
+        if (rows < deletions.size()) {
+            // A key without a row is not written, so that one which comes meanwhile stays. Reads must not show its old
+            // one.
+            lastCommit = Collections.max(List.of(lastCommit, found.point()));
+            lastWrites.put(table.id(), lastCommit);
+        }
+        return rows;
     }
 
     public void write(RowChange change) {
@@ -320,23 +331,26 @@ public final class Transaction {
     public Optional<SqlException> commit() {
         try {
             releaseSnapshots();
-            if (!hasWrites()) {
+            lastOvertaken = Optional.of(Load.Overtaken.NONE);
+            // Only a commit shows that a DELETE which found nothing has looked in the live table.
+            if (!hasWrites() && !counted.hasLooked()) {
                 return Optional.empty();
             }
-            Optional<Database.Outcome> sent = send();
-            Database.Outcome outcome = sent.orElseGet(Database.Outcome.Conflict::new);
+            Database.Outcome outcome = send();
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
-            lastLoadMiscounted = sent.isEmpty() && buffer.load().isPresent();
-            conflicted = buffer.load().filter(_ -> sent.isPresent() && outcome instanceof Database.Outcome.Conflict);
+            conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
+            lastLoadMiscounted = buffer.load().isPresent()
+                    && (outcome instanceof Database.Outcome.Recount || (conflicted.isPresent() && counted.hasLooked()));
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     justCommitted = true;
+                    buffer.load().ifPresent(load -> lastOvertaken = load.overtaken());
                     lastCommit = point;
                     tables.values()
                             .forEach(table -> lastWrites.put(table.store().id(), point));
                     yield Optional.empty();
                 }
-                case Database.Outcome.Conflict _ ->
+                case Database.Outcome.Conflict _, Database.Outcome.Recount _ ->
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update"));
                 case Database.Outcome.StaleCatalog _ -> Optional.of(redefined());
@@ -353,6 +367,12 @@ public final class Transaction {
     /** Whether the commit that has just been refused was a large one, of which a DELETE's count had become untrue. */
     public boolean lastLoadMiscounted() {
         return lastLoadMiscounted;
+    }
+
+    /** See {@link Load#overtaken}. It is for the commit that has just succeeded. */
+    public Load.Overtaken lastOvertaken() {
+        return lastOvertaken.orElseThrow(() -> new SqlException(
+                SqlState.OUTCOME_UNKNOWN, "it is not known how many of its rows others had deleted meanwhile"));
     }
 
     /** The client has been told of the last commit, so errors from here on are about something else. */
@@ -388,7 +408,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
-            counted.keepBelow(0);
+            counted.clear();
             memory.releaseAll();
         }
     }
@@ -429,7 +449,7 @@ public final class Transaction {
         return cancellation.interruptibly(() -> database.latestSnapshot(lastCommit, true));
     }
 
-    private Optional<Database.Outcome> send() {
+    private Database.Outcome send() {
         try {
             return counted.commit(buffer, List.copyOf(tables.values()));
         } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package dev.shunt.session.transaction;
 
+import dev.shunt.database.Counts;
 import dev.shunt.database.Database;
 import dev.shunt.database.Load;
 import dev.shunt.database.SourceOffset;
@@ -19,8 +20,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A transaction's changes, in order, and the keys that it depends on. Once they are many they go to a {@link Load}, and
@@ -160,21 +159,14 @@ public final class WriteBuffer implements AutoCloseable {
 
     /** {@code tables} are the definitions that the rows were checked against. */
     public Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
-        requireIntact();
-        return load.isPresent()
-                ? load.get().commit(tables, sourceOffset)
-                : database.commit(new Write(tables, changes, reads, sourceOffset));
+        return commit(tables, sourceOffset, Counts.NONE);
     }
 
-    /** Commits all but the changes at these places, and depends on some more keys. It must not be a load, and can be repeated. */
-    Database.Outcome commitWithout(Set<Long> places, List<Catalog.Writable> tables, List<Write.KeyRead> moreReads) {
+    Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts) {
         requireIntact();
-        List<RowChange> kept = IntStream.range(0, changes.size())
-                .filter(place -> !places.contains((long) place))
-                .mapToObj(changes::get)
-                .toList();
-        return database.commit(new Write(
-                tables, kept, Stream.concat(reads.stream(), moreReads.stream()).toList(), Optional.empty()));
+        return load.isPresent()
+                ? load.get().commit(tables, sourceOffset, counts)
+                : database.commit(new Write(tables, changes, reads, sourceOffset, counts));
     }
 
     @Override

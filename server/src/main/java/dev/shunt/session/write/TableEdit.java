@@ -74,8 +74,9 @@ final class TableEdit implements AutoCloseable {
     }
 
     void delete(Object[] row) {
-        transaction.writeIfUnchanged(encoder.delete(row), snapshot.point());
-        affected.add(row);
+        RowChange deletion = encoder.delete(row);
+        transaction.writeIfUnchanged(deletion, snapshot.point());
+        affected.addDeleted(row, deletion);
     }
 
     /** Does nothing if this statement has replaced the old row already. */

@@ -1,0 +1,86 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.protocol.Deletions;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Locks rows for a DELETE by key before it counts them, and for any other deletion while it commits. */
+public final class DeleteLocks {
+    private final LeaderTerm term;
+    private final WriteIntake writes;
+    private final LockTable table;
+
+    public DeleteLocks(LeaderTerm term, WriteIntake writes) {
+        this.term = term;
+        this.writes = writes;
+        table = new LockTable(term.loop()::now);
+    }
+
+    public CompletableFuture<Void> lock(ToCoordinator.Locks request) {
+        return table.lock(request.holder(), request.keys());
+    }
+
+    public CompletableFuture<Void> unlock(ToCoordinator.Unlock request) {
+        request.hashes()
+                .ifPresentOrElse(
+                        hashes -> table.unlock(request.holder(), hashes), () -> table.unlockAll(request.holder()));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    public CompletableFuture<WriteResult> submit(WritePart part) {
+        Optional<Deletions> deletions =
+                part.deletions().filter(all -> !all.keys().bounds().isEmpty());
+        if (deletions.isEmpty()) {
+            return writes.submit(part);
+        }
+        Optional<Long> locks = deletions.get().locks();
+        WritePart.Id holder = locks.map(
+                        number -> new WritePart.Id(part.transaction().gateway(), number))
+                .orElse(part.transaction());
+        CompletableFuture<Void> locked = uncounted(deletions.get())
+                .map(keys -> table.lock(holder, keys))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+        return locked.handle((_, failure) -> failure == null
+                        ? writes.submit(part)
+                        : CompletableFuture.<WriteResult>completedFuture(
+                                new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))
+                .thenCompose(result -> result)
+                .whenCompleteAsync(
+                        (result, _) -> {
+                            if (locks.isEmpty() || result instanceof WriteResult.Decided(Outcome.Committed _)) {
+                                table.unlockAll(holder);
+                            }
+                        },
+                        term.loop());
+    }
+
+    public void review() {
+        table.review();
+    }
+
+    public void refuseAll() {
+        table.refuseAll(LeaderTerm.notCoordinator());
+    }
+
+    /** It has waited for the others already. If one of their locks was taken from it, the first to commit wins. */
+    private static Optional<KeysWritten> uncounted(Deletions deletions) {
+        var counted = new LongOpenHashSet(deletions.counted().hashes());
+        Optional<long[]> rest = deletions
+                .keys()
+                .hashes()
+                .map(all -> LongStream.of(all)
+                        .filter(hash -> !counted.contains(hash))
+                        .toArray());
+        return rest.filter(hashes -> hashes.length == 0).isPresent()
+                ? Optional.empty()
+                : Optional.of(new KeysWritten(deletions.keys().bounds(), rest));
+    }
+}

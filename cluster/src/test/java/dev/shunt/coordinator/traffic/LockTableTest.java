@@ -1,0 +1,90 @@
+package dev.shunt.coordinator.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.WritePart;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LockTableTest {
+    private Duration now = Duration.ZERO;
+    private final LockTable table = new LockTable(() -> now);
+
+    @Test
+    void thoseWhoWaitTakeTurnsAndAHolderDoesNotQueueBehindThem() {
+        assertThat(lock(1, 10, 30)).isDone();
+        assertThat(lock(2, 20)).isDone();
+        CompletableFuture<Void> third = lock(3, 10, 11);
+        CompletableFuture<Void> fourth = lock(4, 11);
+        assertThat(lock(1, 10, 11)).isDone();
+
+        table.unlockAll(holder(1));
+        assertThat(third).isDone();
+        assertThat(fourth).isNotDone();
+        table.unlock(holder(3), keys(true, 11).hashes().orElseThrow());
+        assertThat(fourth).isDone();
+    }
+
+    @Test
+    void aLockThatIsNeverGivenBackHoldsOthersUpOnlyForAWhile() {
+        var _ = lock(1, 10);
+        CompletableFuture<Void> second = lock(2, 10);
+        CompletableFuture<Void> third = lock(3, 10);
+        now = LockTable.WAIT_FOR_IDLE.minusMillis(1);
+        table.review();
+        assertThat(second).isNotDone();
+
+        now = LockTable.WAIT_FOR_IDLE;
+        table.review();
+        assertThat(second).isDone();
+        assertThat(third).isNotDone();
+
+        now = LockTable.LONGEST_WAIT;
+        table.review();
+        assertThat(third).isDone();
+        table.unlockAll(holder(3));
+        assertThat(lock(4, 10)).isDone();
+    }
+
+    @Test
+    void aRangeWaitsForTheKeysInItAndIsNotStarvedByLaterOnes() {
+        var _ = lock(1, 15);
+        CompletableFuture<Void> range = table.lock(holder(2), keys(false, 10, 20));
+        CompletableFuture<Void> later = lock(3, 16);
+        assertThat(range).isNotDone();
+        assertThat(lock(4, 21)).isDone();
+
+        table.unlockAll(holder(1));
+        assertThat(range).isDone();
+        assertThat(later).isNotDone();
+    }
+
+    @Test
+    void aRequestThatIsWithdrawnLocksNothing() {
+        var _ = lock(1, 10);
+        var _ = lock(2, 10);
+        table.unlockAll(holder(2));
+        table.unlockAll(holder(1));
+
+        assertThat(lock(3, 10)).isDone();
+    }
+
+    private CompletableFuture<Void> lock(int holder, int... keys) {
+        return table.lock(holder(holder), keys(true, keys));
+    }
+
+    private static WritePart.Id holder(int number) {
+        return new WritePart.Id(9, number);
+    }
+
+    private static KeysWritten keys(boolean withHashes, int... keys) {
+        var written = new KeysWritten.Builder(keys.length);
+        Arrays.stream(keys).forEach(key -> written.add(RowChange.delete(new StoreId(1), new byte[] {(byte) key})));
+        return written.build(withHashes);
+    }
+}
