@@ -1,23 +1,30 @@
-# Kafka's transactions landed record by record
+# Kafka's and Debezium's transactions landed record by record
 
 **How it showed.** A reader saw a part of a transaction, and a source that stopped at its second record kept the first.
 
 **Cause.** The source committed after any record. Kafka's consumer gives neither a record's producer nor the markers that end transactions.
 
-**Fix.** After each fetch the source asks the brokers whether a producer has used transactions in those partitions. If so, `TransactionGate`
-holds all commits until the source has read to the end of every partition, counting the records of open transactions. That is a
-place between transactions: a record is fetched only after its transaction was committed, and so after all its others were written.
+**A first fix** committed only after reading to the end of every partition, with no transaction open. Busy topics have no such moment, so it gave up after 3 s.
+If each transaction has a record between two of the one before, no prefix of the log will do at all.
 
-**Tests.** `KafkaSourceIT`.
+**Fix.** From the first record that may be of a transaction, a `Scout` reads ahead and finds *cuts*, and the consumer reads and commits one cut at a time.
+- It fetches the batches themselves, with their producers and markers. That takes inner classes of Kafka's client, which only `BatchFetcher` uses.
+- It notes the partitions' ends twice. A transaction with a marker before the first ends has all its records before the second. The cut is all before the second,
+  less the records of other transactions (`ProducerTransactions`).
+- Markers are written one by one, so a partition without one may belong to a transaction that has ended, or to the producer's next. Since Kafka 4 the epoch
+  tells. Before that the scout asks the transaction coordinator between the two ends, and makes no cut while it is in doubt.
+- A cut can have gaps, which the position keeps. The next is read from the first gap, and the records that went ahead are applied again, so the last of a key wins.
+- Debezium's records name their transaction. One is left out while any partition has had a record of it in the last second, and so is all behind it
+  (`DatabaseTransactions`).
 
-**Cost.** One more request for each fetch, and two while the gate is closed. With transactions, a backlog is one commit, which a failover
-begins again. A transaction that is left open holds up all of the source's topics until it ends, where it used to hold up its own partitions.
-Topics that never pause land every 3 s or so, and no longer every 100 ms.
+**Tests.** `KafkaSourceIT`, `CutsTest`. The way of Kafka 3 is tested only without a broker.
 
-**Still open**, each with a test that is expected to fail:
-- *Topics that never pause.* The gate then opens after 3 s. No place need exist: if each transaction has a record between two of the one before,
-  every prefix of the log splits one, and to apply them in another order changes the result where they share keys. Between transactions
-  that only follow each other closely a place does exist, but finding it takes the markers, which no public interface gives.
-- *Debezium's.* A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
-  The first must land and the second must not, so no reader of these topics can do both. It would take the connector's optional
-  topic of transactions, and a setting that names it.
+**Cost.** Such topics are fetched twice, and Debezium's are parsed twice and land a second later. While it waits, the scout makes three small requests ten times a second.
+A backlog is one commit, which a failover begins again. An earlier release ignores the gaps in a position, and so applies and counts some records again.
+A new version of Kafka's client may need changes in `BatchFetcher`.
+
+**Still open.**
+- *A connector that stalls.* A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
+  The first must land and the second must not, so no reader of these topics can do both, however long it waits. It would take the connector's optional
+  topic of transactions, which is off by default, and a setting that names it. `CutsTest` has the case.
+- *A producer that the brokers have forgotten* does not start the scout. Starting it for every topic would fetch all of them twice.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source makes of a real broker's records, on one node. */
 class KafkaSourceIT {
@@ -39,6 +39,7 @@ class KafkaSourceIT {
             CREATE TABLE spanning (id INT PRIMARY KEY);
             CREATE TABLE overlapping (id INT PRIMARY KEY);
             CREATE TABLE relayed (id INT PRIMARY KEY);
+            CREATE TABLE ledgers (id INT PRIMARY KEY, n INT);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
@@ -306,7 +307,6 @@ class KafkaSourceIT {
     }
 
     @Test
-    @ExpectedToFail("Kafka's transactions: while they overlap without a pause, some land in part")
     void transactionsThatAlwaysOverlapLandWhole() throws Exception {
         broker.createTopic("overlapping", 1);
         try (Producer<String, String> first = broker.producer(Map.of("transactional.id", "first"));
@@ -331,7 +331,6 @@ class KafkaSourceIT {
     }
 
     @Test
-    @ExpectedToFail("Debezium's transactions: no record says that it is the last, so they land one by one")
     void aTransactionOfDebeziumsDatabaseLandsWholeOrNotAtAll() throws Exception {
         String change = "{\"op\":\"c\",\"source\":{\"txId\":7},\"after\":{\"id\":%s}}";
         broker.createTopic("relayed", 1);
@@ -340,6 +339,39 @@ class KafkaSourceIT {
         follow("relayed", Format.DEBEZIUM, Optional.empty());
         rig.await("source", State.STOPPED, "column id");
         assertThat(rig.query("TABLE relayed")).isEmpty();
+    }
+
+    @Test
+    void transactionsOverSeveralPartitionsLandWholeThoughTheyNeverPause() throws Exception {
+        broker.createTopic("ledgers", 3);
+        follow("ledgers", Format.JSON, Optional.empty());
+        var counts = new HashSet<String>();
+        try (Producer<String, String> first = broker.producer(Map.of("transactional.id", "left"));
+                Producer<String, String> second = broker.producer(Map.of("transactional.id", "right"));
+                Connection connection = rig.cluster.connect(0)) {
+            first.initTransactions();
+            second.initTransactions();
+            first.beginTransaction();
+            enter(first, 0, 0, 1);
+            List<Producer<String, String>> turns = List.of(first, second);
+            for (int turn = 0; turn < 10_000 && counts.size() < 5; turn++) {
+                Producer<String, String> ending = turns.get(turn % 2);
+                Producer<String, String> next = turns.get((turn + 1) % 2);
+                next.beginTransaction();
+                enter(next, turn % 3, 3 * turn + 3, 1);
+                // The later record of a key must win, though its transaction lands first.
+                enter(next, 0, 3 * turn + 2, 1_000);
+                enter(ending, 0, 3 * turn + 2, 0);
+                enter(ending, turn % 2, 3 * turn + 1, -1);
+                ending.commitTransaction();
+
+                List<String> totals = Postgres.query(connection, "SELECT count(*), coalesce(sum(n), 0) FROM ledgers")
+                        .getFirst();
+                assertThat(totals.getLast()).isEqualTo("0");
+                counts.add(totals.getFirst());
+            }
+        }
+        assertThat(counts).hasSize(5);
     }
 
     @Test
@@ -366,6 +398,11 @@ class KafkaSourceIT {
 
     private static void follow(String topic, Format format, Optional<String> rejects) {
         rig.declare(Map.of("source", SourceRig.topic(broker, topic, format, rejects)));
+    }
+
+    private static void enter(Producer<String, String> writer, int partition, int id, int n) throws Exception {
+        writer.send(new ProducerRecord<>("ledgers", partition, null, "{\"id\": %d, \"n\": %d}".formatted(id, n)))
+                .get();
     }
 
     private static void send(String topic, String key, String value) throws Exception {

@@ -32,11 +32,21 @@ final class Consumers {
         return connect(spec, source, Admin::create);
     }
 
+    static BatchFetcher openFetcher(SourceSpec.Kafka spec, String source) {
+        return connect(spec, source, properties -> {
+            properties.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+            properties.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+            return new BatchFetcher(new ConsumerConfig(properties));
+        });
+    }
+
     private static <C> C connect(SourceSpec.Kafka spec, String source, Function<Properties, C> client) {
         var properties = new Properties();
         properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
         properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
+        // While a fetch waits for some partitions, none is sent for the others of that broker.
+        properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         properties.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         spec.propertiesFile().ifPresent(file -> load(file, properties));
         properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, spec.brokers());

@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -28,6 +31,9 @@ import org.apache.kafka.common.errors.RetriableException;
  *
  * <p>After a reset, or when a table has gained a column, a topic is read again from its beginning. That replay is one
  * transaction, up to where the topics ended when it began, so the tables never go back in time.
+ *
+ * <p>From the first record that may be part of a transaction, it reads only up to the cuts that a {@link Scout} finds, and
+ * commits each as one.
  */
 public final class KafkaReader {
     private static final Duration POLL = Duration.ofMillis(100);
@@ -37,17 +43,21 @@ public final class KafkaReader {
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Sink sink;
-    private final TransactionGate gate;
+    private final SourceSpec.Kafka spec;
+    private final Optional<DatabaseTransactions> debezium;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
     private Offsets committed;
     private boolean replaying;
+    private Optional<Scout> scout = Optional.empty();
+    private boolean readingCut;
 
     private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, TopicAdmin admin, Sink sink) {
         this.admin = admin;
         this.consumer = consumer;
         this.sink = sink;
-        gate = new TransactionGate(() -> admin.endsOf(allPartitions()), ends -> lag(offsets(), ends) == 0);
+        this.spec = spec;
+        debezium = Optional.of(new DatabaseTransactions()).filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -59,7 +69,7 @@ public final class KafkaReader {
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
         try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()))) {
-            new KafkaReader(spec, consumer, admin, sink).follow();
+            new KafkaReader(spec, consumer, admin, sink).followAndClose();
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -115,7 +125,18 @@ public final class KafkaReader {
                 .anyMatch(offset -> offset > 0);
     }
 
+    private void followAndClose() {
+        try {
+            follow();
+        } finally {
+            scout.ifPresent(Scout::close);
+        }
+    }
+
     private void follow() {
+        if (topics.values().stream().anyMatch(TopicProgress::hasGaps)) {
+            startScout();
+        }
         if (replaying) {
             assignPartitions();
             replay();
@@ -143,10 +164,10 @@ public final class KafkaReader {
 
     private void replay() {
         Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
-        for (long left = lag(offsets(), ends); left > 0 || gate.isClosed(); left = lag(offsets(), ends)) {
+        for (long left = lag(offsets(), ends); left > 0 || readingCut; left = lag(offsets(), ends)) {
             sink.report(State.COPYING, "reading the topics again", Optional.of(left));
-            if (left == 0) {
-                // The gate may wait for a partition that is new.
+            if (scout.filter(ahead -> !ahead.isBusy()).isPresent() && !readingCut) {
+                // It may wait for a partition that is new.
                 assignPartitions();
             }
             poll();
@@ -174,7 +195,7 @@ public final class KafkaReader {
         consumer.beginningOffsets(unread, PATIENCE)
                 .forEach((partition, offset) -> topics.get(partition.topic()).beginAt(partition.partition(), offset));
         for (TopicPartition partition : partitions) {
-            consumer.seek(partition, topics.get(partition.topic()).placeIn(partition.partition()));
+            consumer.seek(partition, placeIn(partition));
         }
     }
 
@@ -195,10 +216,89 @@ public final class KafkaReader {
     }
 
     private void poll() {
-        ConsumerRecords<byte[], byte[]> records = fetch();
-        if (!gate.isClosed() && !records.isEmpty() && admin.hasTransactions(records.partitions())) {
-            gate.close();
+        try {
+            if (scout.isPresent()) {
+                pollToCut(scout.get());
+            } else {
+                pollFreely();
+            }
+        } catch (OffsetOutOfRangeException e) {
+            requireSameTopics();
+            commit();
+            throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
+                            + " shunt reset-source reads what is left")
+                    .formatted(e.offsetOutOfRangePartitions()));
         }
+    }
+
+    private void pollFreely() {
+        ConsumerRecords<byte[], byte[]> records =
+                consumer.poll(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
+        if (!records.isEmpty() && mayBeOfTransactions(records)) {
+            // These are fetched again, with the first cut.
+            commit();
+            startScout();
+            return;
+        }
+        takeAll(records);
+        if (records.isEmpty() && sink.hasPending()) {
+            commit();
+        }
+    }
+
+    private boolean mayBeOfTransactions(ConsumerRecords<byte[], byte[]> records) {
+        return debezium.filter(database -> StreamSupport.stream(records.spliterator(), false)
+                                .anyMatch(record -> database.transactionOf(record.topic(), record.value())
+                                        .isPresent()))
+                        .isPresent()
+                || admin.hasTransactions(records.partitions());
+    }
+
+    private void startScout() {
+        scout = Optional.of(new Scout(admin, Consumers.openFetcher(spec, sink.name()), debezium));
+    }
+
+    private void pollToCut(Scout ahead) {
+        if (!readingCut) {
+            ahead.step(assigned.stream()
+                            .collect(Collectors.toMap(
+                                    partition -> partition,
+                                    partition -> placeIn(partition).offset())))
+                    .ifPresent(cut -> cut.forEach(this::aimAt));
+        }
+        List<TopicPartition> unfinished = shortOfCut();
+        consumer.pause(assigned);
+        consumer.resume(unfinished);
+        // With all of them paused, this only waits.
+        takeAll(consumer.poll(ahead.isBusy() ? Duration.ZERO : POLL));
+        if (readingCut && shortOfCut().isEmpty()) {
+            topics.values().forEach(TopicProgress::finishCut);
+            readingCut = false;
+            if (!replaying) {
+                sink.endTransaction();
+                commit();
+            }
+        }
+    }
+
+    private void aimAt(TopicPartition partition, OffsetSet cut) {
+        if (topics.get(partition.topic()).aimAt(partition.partition(), cut)) {
+            readingCut = true;
+            consumer.seek(partition, placeIn(partition));
+        }
+    }
+
+    private List<TopicPartition> shortOfCut() {
+        return assigned.stream()
+                .filter(partition -> topics.get(partition.topic()).isShortOfCut(partition.partition()))
+                .toList();
+    }
+
+    private OffsetAndMetadata placeIn(TopicPartition partition) {
+        return topics.get(partition.topic()).placeIn(partition.partition());
+    }
+
+    private void takeAll(ConsumerRecords<byte[], byte[]> records) {
         try {
             records.forEach(this::take);
             records.nextOffsets()
@@ -209,24 +309,6 @@ public final class KafkaReader {
                 commit();
             }
             throw halt;
-        }
-        if (gate.tryOpen() && !replaying) {
-            sink.endTransaction();
-            commit();
-        } else if (records.isEmpty() && sink.hasPending()) {
-            commit();
-        }
-    }
-
-    private ConsumerRecords<byte[], byte[]> fetch() {
-        try {
-            return consumer.poll(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
-        } catch (OffsetOutOfRangeException e) {
-            requireSameTopics();
-            commit();
-            throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
-                            + " shunt reset-source reads what is left")
-                    .formatted(e.offsetOutOfRangePartitions()));
         }
     }
 
@@ -242,7 +324,7 @@ public final class KafkaReader {
 
     /** Whether what has been taken must wait for more. */
     private boolean isHolding() {
-        return replaying || gate.isClosed();
+        return replaying || readingCut;
     }
 
     private void commit() {

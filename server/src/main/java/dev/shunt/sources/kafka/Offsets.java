@@ -1,6 +1,8 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Target;
+import dev.shunt.value.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,15 +16,22 @@ record Offsets(Map<Integer, Topic> tables) {
      * @param next by partition, the first offset that is yet to be read
      * @param leaderEpochs by partition, that of the last record, by which Kafka can tell if a new leader lacks it
      * @param begunAtMillis when it was last read from its beginning
+     * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
      */
     record Topic(
-            String name, String id, Map<Integer, Long> next, Map<Integer, Integer> leaderEpochs, long begunAtMillis) {
+            String name,
+            String id,
+            Map<Integer, Long> next,
+            Map<Integer, Integer> leaderEpochs,
+            long begunAtMillis,
+            @Since(2) Optional<Map<Integer, List<Long>>> landed) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
+            landed = Objects.requireNonNullElse(landed, Optional.empty());
         }
 
         static Topic unread(String name, String id) {
-            return new Topic(name, id, Map.of(), Map.of(), System.currentTimeMillis());
+            return new Topic(name, id, Map.of(), Map.of(), System.currentTimeMillis(), Optional.empty());
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -14,8 +15,11 @@ import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -54,9 +58,34 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     private TopicDescription describe(String topic) {
+        return describeAll(Set.of(topic)).get(topic);
+    }
+
+    Map<String, TopicDescription> describeAll(Set<String> topics) {
         var options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
-        return await(admin.describeTopics(List.of(topic), options).allTopicNames(), topic)
-                .get(topic);
+        return await(admin.describeTopics(topics, options).allTopicNames(), String.join(" or ", topics));
+    }
+
+    /** Those of these producers that have no markers on their way. The brokers name only those that the user may describe. */
+    Set<Long> notEnding(Set<Long> producers) {
+        if (producers.isEmpty()) {
+            return Set.of();
+        }
+        var options = new ListTransactionsOptions()
+                .filterProducerIds(producers)
+                .filterStates(List.of(
+                        TransactionState.ONGOING,
+                        TransactionState.COMPLETE_COMMIT,
+                        TransactionState.COMPLETE_ABORT,
+                        TransactionState.EMPTY))
+                .timeoutMs(PATIENCE_MILLIS);
+        try {
+            return await(admin.listTransactions(options).all(), "of transactions").stream()
+                    .map(TransactionListing::producerId)
+                    .collect(Collectors.toSet());
+        } catch (UnsupportedVersionException _) {
+            return Set.of();
+        }
     }
 
     /** A user who may not read the settings is given the worst case for each, with Kafka's default time. */

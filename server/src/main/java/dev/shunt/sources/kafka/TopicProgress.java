@@ -5,6 +5,8 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,6 +22,12 @@ final class TopicProgress {
     private final RowIds rowIds;
     private final Map<Integer, Long> next;
     private final Map<Integer, Integer> leaderEpochs;
+    /** See {@link Offsets.Topic#landed}. */
+    private final Map<Integer, List<Long>> withGaps;
+    /** For the partitions that are being read up to a cut. Meanwhile {@link #next} only says how far that has got. */
+    private final Map<Integer, Aim> aims = new HashMap<>();
+
+    private record Aim(OffsetSet landed, OffsetSet wanted) {}
 
     TopicProgress(Target target, RecordDecoder decoder, TopicAdmin.Cleanup cleanup, Offsets.Topic start) {
         this.target = target;
@@ -29,6 +37,7 @@ final class TopicProgress {
         rowIds = new RowIds(start);
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
+        withGaps = new TreeMap<>(start.landed().orElse(Map.of()));
     }
 
     Target target() {
@@ -37,7 +46,12 @@ final class TopicProgress {
 
     Offsets.Topic offsets() {
         return new Offsets.Topic(
-                start.name(), start.id(), new TreeMap<>(next), new TreeMap<>(leaderEpochs), start.begunAtMillis());
+                start.name(),
+                start.id(),
+                new TreeMap<>(next),
+                new TreeMap<>(leaderEpochs),
+                start.begunAtMillis(),
+                hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty());
     }
 
     boolean isUnread() {
@@ -54,24 +68,75 @@ final class TopicProgress {
                 next.computeIfAbsent(partition, _ -> 0L), Optional.ofNullable(leaderEpochs.get(partition)), "");
     }
 
+    boolean hasGaps() {
+        return !withGaps.isEmpty();
+    }
+
+    /** Takes only records of this cut, until {@link #finishCut}. False if all of those have landed. */
+    boolean aimAt(int partition, OffsetSet cut) {
+        OffsetSet landed =
+                OffsetSet.below(next.get(partition)).plus(new OffsetSet(withGaps.getOrDefault(partition, List.of())));
+        OffsetSet wanted = landed.plus(cut);
+        if (!wanted.equals(landed)) {
+            aims.put(partition, new Aim(landed, wanted));
+        }
+        return aims.containsKey(partition);
+    }
+
+    boolean isShortOfCut(int partition) {
+        return aims.containsKey(partition) && next.get(partition) < endOf(partition);
+    }
+
+    void finishCut() {
+        aims.forEach((partition, aim) -> {
+            next.put(partition, aim.wanted.firstMissing());
+            withGaps.compute(
+                    partition, (_, _) -> aim.wanted.firstMissing() < aim.wanted.end() ? aim.wanted.edges() : null);
+        });
+        aims.clear();
+    }
+
     void take(ConsumerRecord<byte[], byte[]> record, Sink sink) {
         skipTo(record.partition(), record.offset(), sink);
+        if (record.offset() >= endOf(record.partition())) {
+            return;
+        }
+        Aim aim = aims.get(record.partition());
+        if (aim != null && aim.landed.contains(record.offset())) {
+            // It went ahead of an earlier record, which may have been of the same key.
+            sink.repeat(() -> apply(record, sink));
+        } else if (aim == null || aim.wanted.contains(record.offset())) {
+            apply(record, sink).ifPresent(why -> reject(record, why, sink));
+        }
+        next.put(record.partition(), record.offset() + 1);
+        record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
+    }
+
+    private long endOf(int partition) {
+        return aims.containsKey(partition) ? aims.get(partition).wanted.end() : Long.MAX_VALUE;
+    }
+
+    /** Gives the reason if it could not be. */
+    private Optional<Unreadable> apply(ConsumerRecord<byte[], byte[]> record, Sink sink) {
         try {
             Effect effect = decoder.decode(record.key(), record.value());
             if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
                 upsert.row()[upsert.row().length - 1] = rowIds.of(record.partition(), record.offset());
             }
             apply(effect, sink);
+            return Optional.empty();
         } catch (Unreadable why) {
             sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
-            byte[] shown = record.value() != null ? record.value() : record.key();
-            sink.reject(
-                    "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),
-                    shown == null ? "" : new String(shown, StandardCharsets.UTF_8),
-                    why);
+            return Optional.of(why);
         }
-        next.put(record.partition(), record.offset() + 1);
-        record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
+    }
+
+    private static void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why, Sink sink) {
+        byte[] shown = record.value() != null ? record.value() : record.key();
+        sink.reject(
+                "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),
+                shown == null ? "" : new String(shown, StandardCharsets.UTF_8),
+                why);
     }
 
     /**
@@ -79,7 +144,8 @@ final class TopicProgress {
      * that compaction has removed. Only a removed tombstone is a loss, and an unread one is younger than the time at which
      * the source was last up to date.
      */
-    void skipTo(int partition, long offset, Sink sink) {
+    void skipTo(int partition, long reached, Sink sink) {
+        long offset = Math.min(reached, endOf(partition));
         long from = next.get(partition);
         if (offset > from && cleanup.tombstoneLife().isPresent()) {
             long behindMillis = System.currentTimeMillis() - Math.max(start.begunAtMillis(), sink.currentAtMillis());

@@ -23,7 +23,7 @@ final class PendingChanges implements AutoCloseable {
     /** What a change takes in the heap beyond its bytes. For narrow rows it is most of the total. */
     private static final int OVERHEAD_BYTES = 64;
 
-    private record Count(long rows, long rejects, long bytes) {}
+    private record Count(long rows, long rejects, long repeats, long bytes) {}
 
     private final Database database;
     private final WriteBuffer all;
@@ -31,9 +31,10 @@ final class PendingChanges implements AutoCloseable {
     private final List<RowChange> first = new ArrayList<>();
 
     private long rejects;
+    private long repeats;
     private long bytes;
     private long firstChangeAt;
-    private Count whole = new Count(0, 0, 0);
+    private Count whole = new Count(0, 0, 0, 0);
 
     PendingChanges(Database database) {
         this.database = database;
@@ -56,8 +57,14 @@ final class PendingChanges implements AutoCloseable {
         rejects++;
     }
 
+    void repeat(Runnable adding) {
+        long before = all.size();
+        adding.run();
+        repeats += all.size() - before;
+    }
+
     void endTransaction() {
-        whole = new Count(all.size(), rejects, bytes);
+        whole = new Count(all.size(), rejects, repeats, bytes);
     }
 
     boolean isEmpty() {
@@ -70,7 +77,7 @@ final class PendingChanges implements AutoCloseable {
     }
 
     long wholeChanges() {
-        return whole.rows - whole.rejects;
+        return whole.rows - whole.rejects - whole.repeats;
     }
 
     long wholeRejects() {

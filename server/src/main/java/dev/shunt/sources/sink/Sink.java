@@ -117,6 +117,11 @@ public final class Sink implements AutoCloseable {
         stale = stale.without(change);
     }
 
+    /** What this adds has landed before, and is not counted again. */
+    public void repeat(Runnable adding) {
+        batch.repeat(adding);
+    }
+
     /** Notes that a change to the row with this key is rejected. If the key is unreadable too, no row has it. */
     public void markStale(Target target, Supplier<Object[]> keyRow) {
         try {

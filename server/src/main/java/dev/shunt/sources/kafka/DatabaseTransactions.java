@@ -1,0 +1,100 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.sources.sink.Unreadable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Follows the transactions of Debezium's database through the log. Their records name them, but none says that it is the
+ * last. So one counts as ended once no partition has had a record of it for a while.
+ */
+final class DatabaseTransactions {
+    /** What names a transaction in PostgreSQL and Oracle, in MySQL, and in SQL Server. */
+    private static final List<String> NAMING_FIELDS = List.of("txId", "gtid", "commit_lsn");
+
+    /** In a backlog, one that so many have followed in its partition has long ended. */
+    private static final int MOST_RUNS = 1 << 17;
+
+    private record Run(String transaction, long from, long to) {}
+
+    private final Map<String, Documents> documents = new HashMap<>();
+    private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
+
+    /** Empty for the rows of a snapshot, and for whatever is not a change that names its transaction. */
+    Optional<String> transactionOf(String topic, byte[] value) {
+        if (value == null || !new String(value, StandardCharsets.ISO_8859_1).contains("\"source\"")) {
+            return Optional.empty();
+        }
+        try {
+            JsonNode change = documents
+                    .computeIfAbsent(topic, _ -> new Documents())
+                    .parse(value)
+                    .payload();
+            JsonNode source = change.path("source");
+            return NAMING_FIELDS.stream()
+                    .filter(field -> source.hasNonNull(field)
+                            && !change.path("op").asText().equals("r"))
+                    .findFirst()
+                    .map(field -> source.path("name").asText() + " "
+                            + source.get(field).asText());
+        } catch (Unreadable _) {
+            return Optional.empty();
+        }
+    }
+
+    void add(TopicPartition partition, long offset, String transaction) {
+        Deque<Run> own = runs.computeIfAbsent(partition, _ -> new ArrayDeque<>());
+        boolean goesOn = !own.isEmpty() && own.getLast().transaction.equals(transaction);
+        own.add(new Run(transaction, goesOn ? own.removeLast().from : offset, offset + 1));
+        if (own.size() > Math.max(MOST_RUNS / runs.size(), MOST_RUNS >> 7)) {
+            own.removeFirst();
+        }
+    }
+
+    /**
+     * For the partitions that have one, the first offset of a transaction that may not have ended, or that lies behind such a
+     * one anywhere. All before these is then forgotten.
+     *
+     * @param settled where the partitions ended a while ago
+     * @param unfinished records that cannot land yet, whatever they say
+     */
+    Map<TopicPartition, Long> firstUnfinished(
+            Map<TopicPartition, Long> settled, Map<TopicPartition, OffsetSet> unfinished) {
+        var waiting = new HashSet<String>();
+        runs.forEach((partition, own) -> own.stream()
+                .filter(run -> run.to > settled.getOrDefault(partition, 0L)
+                        || unfinished.getOrDefault(partition, OffsetSet.EMPTY).meets(run.from, run.to))
+                .forEach(run -> waiting.add(run.transaction)));
+        boolean grown = true;
+        while (grown) {
+            grown = false;
+            for (Deque<Run> own : runs.values()) {
+                grown |= addThoseBehind(own, waiting);
+            }
+        }
+        var first = new HashMap<TopicPartition, Long>();
+        runs.forEach((partition, own) -> {
+            own.removeIf(run -> !waiting.contains(run.transaction));
+            if (!own.isEmpty()) {
+                first.put(partition, own.getFirst().from);
+            }
+        });
+        return first;
+    }
+
+    private static boolean addThoseBehind(Deque<Run> runs, Set<String> waiting) {
+        return waiting.addAll(runs.stream()
+                .map(Run::transaction)
+                .dropWhile(transaction -> !waiting.contains(transaction))
+                .toList());
+    }
+}

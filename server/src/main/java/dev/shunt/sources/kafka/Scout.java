@@ -1,0 +1,166 @@
+package dev.shunt.sources.kafka;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Reads ahead of the consumer to find cuts: offsets of each partition that together hold whole transactions only. Where
+ * transactions overlap, no prefix of the log does, so a cut may have gaps.
+ */
+final class Scout implements AutoCloseable {
+    /** How long Debezium must have sent nothing of a transaction. */
+    private static final Duration SETTLE = Duration.ofSeconds(1);
+
+    private record Ends(Map<TopicPartition, Long> offsets, long seenAt) {}
+
+    /** {@code notEnding} is as for {@link ProducerTransactions#unfinished}, and {@code settled} lies {@link #SETTLE} before. */
+    private record Round(Map<TopicPartition, Long> ends, Set<Long> notEnding, Map<TopicPartition, Long> settled) {}
+
+    private final TopicAdmin admin;
+    private final BatchFetcher fetcher;
+    private final ProducerTransactions producers = new ProducerTransactions();
+    private final Optional<DatabaseTransactions> database;
+    private final Map<TopicPartition, Long> next = new HashMap<>();
+    private final Deque<Ends> earlier = new ArrayDeque<>();
+    private Optional<Round> round = Optional.empty();
+    private boolean busy;
+
+    Scout(TopicAdmin admin, BatchFetcher fetcher, Optional<DatabaseTransactions> database) {
+        this.admin = admin;
+        this.fetcher = fetcher;
+        this.database = database;
+    }
+
+    /** Whether the last step has read something, and has more to read. */
+    boolean isBusy() {
+        return busy;
+    }
+
+    /**
+     * Reads a little further, and gives a cut if it has come to one.
+     *
+     * @param unread for each partition, the first offset that has not landed
+     */
+    Optional<Map<TopicPartition, OffsetSet>> step(Map<TopicPartition, Long> unread) {
+        unread.forEach(next::putIfAbsent);
+        busy = false;
+        round = round.or(this::beginRound);
+        if (round.isEmpty()) {
+            return Optional.empty();
+        }
+        Round current = round.get();
+        Map<TopicPartition, Long> behind = behind(current);
+        if (!behind.isEmpty()) {
+            fetcher.fetch(
+                    behind,
+                    admin.describeAll(topicsOf(behind)),
+                    (partition, batch) -> add(partition, batch, current.ends.get(partition)));
+            Map<TopicPartition, Long> left = behind(current);
+            if (!left.isEmpty()) {
+                busy = !left.equals(behind);
+                return Optional.empty();
+            }
+        }
+        round = Optional.empty();
+        return producers.unfinished(current.notEnding).map(unfinished -> cut(current, unfinished));
+    }
+
+    @Override
+    public void close() {
+        fetcher.close();
+    }
+
+    /** Empty while there is a partition that the reader has yet to notice, as a transaction may have written to it. */
+    private Optional<Round> beginRound() {
+        Map<TopicPartition, Long> moment = admin.endsOf(next.keySet());
+        earlier.add(new Ends(moment, System.nanoTime()));
+        Map<TopicPartition, Long> settled = settled();
+        int partitions = admin.describeAll(topicsOf(next)).values().stream()
+                .mapToInt(topic -> topic.partitions().size())
+                .sum();
+        if (partitions != next.size()) {
+            return Optional.empty();
+        }
+        producers.moveTo(moment);
+        Set<Long> notEnding = admin.notEnding(producers.doubtful());
+        Map<TopicPartition, Long> ends = admin.endsOf(next.keySet());
+        ends.forEach((partition, end) -> {
+            if (end < next.get(partition)) {
+                throw new OffsetOutOfRangeException(Map.of(partition, next.get(partition)));
+            }
+        });
+        return Optional.of(new Round(ends, notEnding, settled));
+    }
+
+    private Map<TopicPartition, Long> settled() {
+        Optional<Ends> newest = Optional.empty();
+        while (!earlier.isEmpty() && System.nanoTime() - earlier.getFirst().seenAt > SETTLE.toNanos()) {
+            newest = Optional.of(earlier.removeFirst());
+        }
+        newest.ifPresent(earlier::addFirst);
+        return newest.map(Ends::offsets).orElse(Map.of());
+    }
+
+    private Map<TopicPartition, Long> behind(Round current) {
+        return current.ends.keySet().stream()
+                .filter(partition -> next.get(partition) < current.ends.get(partition))
+                .collect(Collectors.toMap(partition -> partition, next::get));
+    }
+
+    private void add(TopicPartition partition, RecordBatch batch, long end) {
+        long from = Math.max(next.get(partition), batch.baseOffset());
+        if (from >= end) {
+            next.merge(partition, end, Math::max);
+            return;
+        } else if (from >= batch.nextOffset()) {
+            return;
+        }
+        batch.ensureValid();
+        next.put(partition, batch.nextOffset());
+        if (batch.isControlBatch()) {
+            producers.addMarker(partition, batch.producerId(), batch.producerEpoch(), from);
+            return;
+        } else if (batch.isTransactional()) {
+            producers.addRecords(partition, batch.producerId(), batch.producerEpoch(), from, batch.nextOffset());
+        }
+        database.ifPresent(transactions -> batch.forEach(record -> {
+            if (record.offset() >= from && record.hasValue()) {
+                transactions
+                        .transactionOf(partition.topic(), bytesOf(record.value()))
+                        .ifPresent(transaction -> transactions.add(partition, record.offset(), transaction));
+            }
+        }));
+    }
+
+    private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {
+        Map<TopicPartition, Long> limits = database.map(
+                        transactions -> transactions.firstUnfinished(current.settled, unfinished))
+                .orElse(Map.of());
+        var cut = new HashMap<TopicPartition, OffsetSet>();
+        current.ends.forEach((partition, end) -> cut.put(
+                partition,
+                OffsetSet.below(limits.getOrDefault(partition, end))
+                        .minus(unfinished.getOrDefault(partition, OffsetSet.EMPTY))));
+        return cut;
+    }
+
+    private static Set<String> topicsOf(Map<TopicPartition, Long> offsets) {
+        return offsets.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
+    }
+
+    private static byte[] bytesOf(ByteBuffer buffer) {
+        var bytes = new byte[buffer.remaining()];
+        buffer.get(bytes);
+        return bytes;
+    }
+}
