@@ -13,9 +13,13 @@ patch passes it again, `BulkFallback` plans the same change without shortcuts, a
 migration keeps its number. The step ends the generation, so no checkpoint of the old plan's work can count for the new.
 `BuildPace` also keeps a piece from growing into the limit.
 
+By then it is too late to refuse, so a change with a budget is looked at beforehand. If a patched store is joined to a key, or ranks a partition,
+with as many rows as an epoch may change, the plan without shortcuts is judged and carried out instead.
+
 ## Tests
-`OverrunTest`: `aPatchThatIsTooMuch...` and `aPieceIsNotCharged...`.
+`OverrunTest`: `aPatchThatIsTooMuch...`, `aPieceIsNotCharged...` and `aPatchThatIsExpected...`; `CostModelTest.aPatchMayMove...`.
 
 ## Cost
 Each overrun costs a generation, and a new plan starts from nothing. The journal has only a migration's window and share, so the new plan is
-not judged against its budget again. `Replan` needs feature level 2; before that such a migration is rolled back, and told to use `--full-refresh`.
+not judged against its budget again: it could only be abandoned. That is left for keys that no sample showed. With a budget, a patch that would not have
+touched the large key is built in bulk too, or refused. `Replan` needs feature level 2; before that such a migration is rolled back, and told to use `--full-refresh`.

@@ -6,6 +6,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
@@ -58,7 +59,8 @@ class OverrunTest {
 
     @Test
     @ExpectedToFail(
-            value = "A migration that is planned again in bulk is not held to its budget",
+            value =
+                    "A migration that is planned again in bulk, for a row that no sample showed, is not held to its budget",
             withExceptions = AssertionError.class)
     void aPatchThatIsBuiltInBulkKeepsToItsBudget() {
         start(Setup.steady());
@@ -74,6 +76,19 @@ class OverrunTest {
         assertThat(1000 * ended.estimate().upperSeconds())
                 .as("the bound on the milliseconds of the plan that was carried out")
                 .isLessThanOrEqualTo(windowMillis);
+    }
+
+    /** An epoch may change one entry here, and the patched groups have a partner each. */
+    @Test
+    void aPatchThatIsExpectedToBeTooMuchIsJudgedInBulkIfItHasABudget() {
+        start(Setup.steady().with(new Limits(100_000, 20, 1, 1, 1, Long.MAX_VALUE)));
+        stopTraffic();
+
+        MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(60_000)));
+
+        assertThat(ended.phase()).isEqualTo(Phase.DONE);
+        assertThat(rehearsal.migration().plan().transition().forks()).isZero();
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     private MigrationReport beginThePatch(long windowMillis) {

@@ -119,6 +119,11 @@ public final class CostModel {
                 && 2 * patched > count.total(work -> work.rowsWrittenIn(0));
     }
 
+    /** Whether one row of a patch may move so many others, which one epoch would have to do. */
+    public boolean patchMayMove(long rows) {
+        return count.widestPatchedRow() >= rows;
+    }
+
     public Forecast forecast() {
         double upkeep = secondsFor(count.total(work -> work.upkeepSteps));
         double freed = freedShare();

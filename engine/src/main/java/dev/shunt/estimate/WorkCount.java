@@ -176,6 +176,38 @@ final class WorkCount {
         return stepsBelowFills.rowsByCause().getOrDefault(fill, 0.0);
     }
 
+    /** The most rows that one row of a patch may move, as its partners in a join or its followers in a ranking. */
+    double widestPatchedRow() {
+        double widest = 0;
+        for (InputWork edge : edges) {
+            if (edge.input.fill().isEmpty() && edge.source() instanceof Source.Joined join) {
+                widest = Math.max(widest, partnersOfAPatchedRow(join.left(), join.right(), join.keyWidth()));
+                widest = Math.max(widest, partnersOfAPatchedRow(join.right(), join.left(), join.keyWidth()));
+            }
+            if (isPatched(edge.target)
+                    && scope.store(edge.target) instanceof Store.Ranking ranking
+                    && ranking.limit().isEmpty()) {
+                widest = Math.max(widest, rowsOfHottestKey(edge.target, ranking.keyWidth()));
+            }
+        }
+        return widest;
+    }
+
+    private double partnersOfAPatchedRow(Source.Side side, Source.Side other, int keyWidth) {
+        return isPatched(side.store()) ? rowsOfHottestKey(other.store(), keyWidth) : 0;
+    }
+
+    private boolean isPatched(StoreId store) {
+        return !scope.isLive(store)
+                && scope.holderOf(store).isPresent()
+                && migrated(store).rows() > 0;
+    }
+
+    private double rowsOfHottestKey(StoreId store, int keyWidth) {
+        return new KeyCounts(contents.of(store), scope.store(store).keyColumns().subList(0, keyWidth))
+                .rowsOfHottestKey();
+    }
+
     /** The changes of live stores that the added inputs take in. */
     double arrivalsPerSecond() {
         return edges.stream()

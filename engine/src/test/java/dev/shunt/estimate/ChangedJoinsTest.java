@@ -136,9 +136,6 @@ class ChangedJoinsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Removing a join is estimated at some 25 times the rows that it writes",
-            withExceptions = AssertionError.class)
     void theEstimateForRemovingAJoinIsWithinAFactorOfTwo() {
         rig.migrate(rig.plan(GRAPH.formatted("JOIN customers c ON c.id = o.customer AND c.tier > 0")));
         Plan plan = rig.plan(GRAPH.formatted(""));
@@ -146,6 +143,16 @@ class ChangedJoinsTest {
         long written = sum(rig.migrate(plan).rowsWrittenByStore());
 
         assertThat(estimate.rowsWritten()).isBetween(written / 2, written * 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Where two samples share few keys, removing their join is overestimated many times",
+            withExceptions = AssertionError.class)
+    void soIsItFromSamplesThatShareFewKeys() {
+        rig.glanceOnly();
+
+        theEstimateForRemovingAJoinIsWithinAFactorOfTwo();
     }
 
     /** Samples cannot tell which groups will come out the same. */

@@ -81,6 +81,20 @@ class CostModelTest {
     }
 
     @Test
+    void aPatchMayMoveThePartnersOfItsOwnSideOnly() {
+        String query = """
+                WITH c AS (SELECT region AS id, max(tier) AS tier FROM customers WHERE id < 5 * %d GROUP BY 1),
+                     o AS (SELECT customer, amount, count(*) AS n FROM orders WHERE region < %d GROUP BY 1, 2)
+                SELECT amount, tier, sum(n) FROM o JOIN c ON o.customer = c.id GROUP BY 1, 2""";
+        rig.migrate(rig.plan(with(query.formatted(900, 900))));
+
+        assertThat(Stream.of(query.formatted(950, 900), query.formatted(900, 950))
+                        .map(edit -> rig.model(rig.plan(with(edit)), Observations.Traffic.NONE, Budget.UNLIMITED)
+                                .patchMayMove(2_000)))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void aRunningConcatenationGrowsWithItsPartitions() {
         String query = "SELECT id, string_agg(amount::TEXT, '>') OVER (PARTITION BY %s ORDER BY id) FROM orders";
 

@@ -86,7 +86,11 @@ public final class Admissions {
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
     private record Ruling(
-            Forecast forecast, List<Judge.Objection> objections, List<String> remedies, boolean patchesMostRows) {
+            Forecast forecast,
+            List<Judge.Objection> objections,
+            List<String> remedies,
+            boolean patchesMostRows,
+            boolean patchMayOverrun) {
         Ruling whateverTheTraffic() {
             return new Ruling(
                     forecast,
@@ -94,7 +98,8 @@ public final class Admissions {
                             .filter(objection -> !objection.dueToTraffic())
                             .toList(),
                     remedies,
-                    patchesMostRows);
+                    patchesMostRows,
+                    patchMayOverrun);
         }
     }
 
@@ -257,11 +262,35 @@ public final class Admissions {
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, excuse.apply(first)))
                 .thenApply(excuse)
-                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling)
-                        .thenCompose(cheaper -> cheaper.filter(
-                                        copy -> blockers.apply(copy.planned()).isEmpty())
-                                .map(CompletableFuture::<Admission>completedFuture)
-                                .orElseGet(() -> conclude(journal, request, planned, ruling))));
+                .thenCompose(ruling -> ruling.patchMayOverrun
+                        ? withoutPatches(journal, request, blockers, planned, ruling)
+                        : secondCopy(journal, request, planned, ruling)
+                                .thenCompose(cheaper -> cheaper.filter(copy ->
+                                                blockers.apply(copy.planned()).isEmpty())
+                                        .map(CompletableFuture::<Admission>completedFuture)
+                                        .orElseGet(() -> conclude(journal, request, planned, ruling))));
+    }
+
+    /**
+     * A patch that is too much for an epoch is built in bulk after all, when it is too late to refuse. So where the samples show
+     * that coming, a change with a budget is judged, and carried out, in bulk from the start.
+     */
+    private CompletableFuture<Admission> withoutPatches(
+            Journal journal,
+            PlanRequest request,
+            Function<PlannedChange, List<Blocker>> blockers,
+            PlannedChange patching,
+            Ruling ruling) {
+        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.values()));
+        Plan plan = term.ledger()
+                .setAside()
+                .plan(unpatched, journal, patching.plan().next().sources(), request.options())
+                .withObstacle(
+                        Set.of(ChangeClass.GREEN),
+                        "one row of a patch could be too much for an epoch, and so for the budget");
+        return saferThan(plan, journal, request).isPresent()
+                ? conclude(journal, request, patching, ruling)
+                : estimate(journal, request, Look.CLOSE, blockers, patching.carriedOutBy(plan, journal.live()));
     }
 
     /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
@@ -420,7 +449,7 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false);
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false, false);
         }
     }
 
@@ -433,7 +462,9 @@ public final class Admissions {
                 forecast,
                 objections,
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
-                model.patchesMostRows());
+                model.patchesMostRows(),
+                !candidate.budget.isUnlimited()
+                        && model.patchMayMove(term.limits().fanOutEntries()));
     }
 
     static Budget budgetOf(PlanRequest request) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
+    /** So many keys that are in both samples say more of how many match than the two counts of keys do. */
+    private static final int TELLING_SHARED_KEYS = 100;
+
     private static final int LEAST_PAIRS = 256;
     /** A prime, so that it comes to every partner before any comes twice. */
     private static final long STRIDE = 7_919;
@@ -42,7 +46,9 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         var common = new LinkedHashSet<List<Object>>();
         left.addKnownKeys(common);
         right.addKnownKeys(common);
-        double keys = Math.max(left.keys, right.keys);
+        double keys = leftStore.unique == rightStore.unique
+                ? Math.max(left.keys, right.keys)
+                : rightStore.unique ? keysOfJoin(left, right) : keysOfJoin(right, left);
         ToDoubleFunction<List<Object>> onLeft = left.rowsOfKey(keys);
         ToDoubleFunction<List<Object>> onRight = right.rowsOfKey(keys);
         double pairs = Math.max(0, keys - common.size()) * onLeft.applyAsDouble(null) * onRight.applyAsDouble(null);
@@ -60,6 +66,22 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
         double evenPart = Math.min(1, left.size() * right.size() / Math.max(1, keys) / Math.max(1, pairs));
         return of(join, left, right, paired.scaled(pairs / paired.size()), partners, evenPart);
+    }
+
+    /**
+     * The keys of both sides together. A count of keys that repeat can be off by half, and what the other side lacks of it
+     * would all seem unmatched. But a key that both samples have stands for as many matches as its unique row has weight.
+     */
+    private static double keysOfJoin(Side repeating, Side unique) {
+        List<KeyCounts.Bucket> shared = repeating.counts.buckets().keySet().stream()
+                .map(unique.counts.buckets()::get)
+                .filter(Objects::nonNull)
+                .toList();
+        if (shared.size() < TELLING_SHARED_KEYS) {
+            return Math.max(repeating.keys, unique.keys);
+        }
+        double matched = shared.stream().mapToDouble(bucket -> bucket.weight).sum();
+        return unique.keys * Math.max(1, repeating.counts.buckets().size() / matched);
     }
 
     private static JoinSample of(

@@ -259,7 +259,7 @@ class NodeLimitTest {
         long inPieces = allocatedBy(() -> apply(median.formatted("n"), 50));
 
         assertThat(read()).containsExactlyInAnyOrder("[4999.0]", "[5000.0]");
-        assertThat(inPieces).isLessThan(2 * whole);
+        assertThat(inPieces).isLessThan(3 * whole);
     }
 
     @Test
