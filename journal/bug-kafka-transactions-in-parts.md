@@ -8,7 +8,7 @@
 If each transaction has a record between two of the one before, no prefix of the log will do at all.
 
 **Fix.** From the first record that may be of a transaction, a `Scout` reads ahead and finds *cuts*, and the consumer reads and commits one cut at a time.
-- It fetches the batches themselves, with their producers and markers. That takes inner classes of Kafka's client, which only `BatchFetcher` uses.
+- It fetches the batches themselves, with their producers and markers. That takes inner classes of Kafka's client, through `BatchFetcher`.
 - It notes the partitions' ends twice. A transaction with a marker before the first ends has all its records before the second. The cut is all before the second,
   less the records of other transactions (`ProducerTransactions`).
 - Markers are written one by one, so a partition without one may belong to a transaction that has ended, or to the producer's next. Since Kafka 4 the epoch
@@ -17,14 +17,13 @@ If each transaction has a record between two of the one before, no prefix of the
 - Debezium's records name their transaction. One is left out while any partition has had a record of it in the last second, and so is all behind it
   (`DatabaseTransactions`).
 
-**Tests.** `KafkaSourceIT`, `CutsTest`. The way of Kafka 3 is tested only without a broker.
+**Tests.** `KafkaSourceIT`, `CutsTest`. The way of Kafka 3 is tested without a broker; the first also passed once on one with `transaction.version=1`.
 
-**Cost.** Such topics are fetched twice, and Debezium's are parsed twice and land a second later. While it waits, the scout makes three small requests ten times a second.
+**Cost.** All topics are fetched twice, as only a batch tells for sure that it is of no transaction (`TransactionWatch`),
+and Debezium's are parsed twice and land a second later. While it waits, the scout makes three small requests ten times a second.
 A backlog is one commit, which a failover begins again. An earlier release ignores the gaps in a position, and so applies and counts some records again.
 A new version of Kafka's client may need changes in `BatchFetcher`.
 
-**Still open.**
-- *A connector that stalls.* A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
-  The first must land and the second must not, so no reader of these topics can do both, however long it waits. It would take the connector's optional
-  topic of transactions, which is off by default, and a setting that names it. `CutsTest` has the case.
-- *A producer that the brokers have forgotten* does not start the scout. Starting it for every topic would fetch all of them twice.
+**Still open: a connector that stalls.** A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
+The first must land and the second must not, so no reader of these topics can do both, however long it waits. It would take the connector's optional
+topic of transactions, which is off by default, and a setting that names it. `CutsTest` has the case.

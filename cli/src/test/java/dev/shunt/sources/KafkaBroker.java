@@ -1,7 +1,9 @@
 package dev.shunt.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.testing.Eventually;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -21,6 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -38,6 +43,7 @@ final class KafkaBroker implements AutoCloseable {
             transaction.state.log.min.isr=1
             transaction.state.log.num.partitions=1
             log.cleaner.dedupe.buffer.size=2097152
+            producer.id.expiration.check.interval.ms=200
             log.cleaner.backoff.ms=100
             """;
 
@@ -89,6 +95,32 @@ final class KafkaBroker implements AutoCloseable {
         try (Admin admin = admin()) {
             admin.deleteTopics(List.of(name)).all().get();
         }
+    }
+
+    /** As it would after a day. It is for a topic of one partition. */
+    void forgetProducers(String topic) throws ExecutionException, InterruptedException {
+        var partition = new TopicPartition(topic, 0);
+        try (Admin admin = admin()) {
+            expireProducersAfter(admin, Duration.ofMillis(1));
+            Eventually.eventually(() -> assertThat(admin.describeProducers(List.of(partition))
+                            .partitionResult(partition)
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join()
+                            .activeProducers())
+                    .isEmpty());
+            expireProducersAfter(admin, Duration.ofDays(1));
+        }
+    }
+
+    private static void expireProducersAfter(Admin admin, Duration time)
+            throws ExecutionException, InterruptedException {
+        var setting = new ConfigEntry("producer.id.expiration.ms", Long.toString(time.toMillis()));
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.BROKER, ""),
+                        List.of(new AlterConfigOp(setting, AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
     }
 
     /** As retention would. */

@@ -40,6 +40,7 @@ class KafkaSourceIT {
             CREATE TABLE overlapping (id INT PRIMARY KEY);
             CREATE TABLE relayed (id INT PRIMARY KEY);
             CREATE TABLE ledgers (id INT PRIMARY KEY, n INT);
+            CREATE TABLE forgotten (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
@@ -287,6 +288,22 @@ class KafkaSourceIT {
         follow("paired", Format.JSON, Optional.empty());
         rig.await("source", State.STOPPED, "column id");
         assertThat(rig.query("TABLE paired")).isEmpty();
+    }
+
+    @Test
+    void aTransactionLandsWholeThoughTheBrokersHaveForgottenItsProducer() throws Exception {
+        broker.createTopic("forgotten", 1);
+        try (Producer<String, String> pairs = broker.producer(Map.of("transactional.id", "forgotten"))) {
+            pairs.initTransactions();
+            pairs.beginTransaction();
+            pairs.send(new ProducerRecord<>("forgotten", "{\"id\": 1}")).get();
+            pairs.send(new ProducerRecord<>("forgotten", "{\"id\": 1.5}")).get();
+            pairs.commitTransaction();
+        }
+        broker.forgetProducers("forgotten");
+        follow("forgotten", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "column id");
+        assertThat(rig.query("TABLE forgotten")).isEmpty();
     }
 
     @Test

@@ -35,7 +35,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Fetches batches as they lie in the log, with their producers and the markers that end transactions, committed or not. Every
- * consumer is sent those, but the public one hides them. So this class alone uses the client's inner ones.
+ * consumer is sent those, but the public one hides them. So this class uses the client's inner ones.
  */
 final class BatchFetcher implements AutoCloseable {
     private static final int PATIENCE_MILLIS = 30_000;

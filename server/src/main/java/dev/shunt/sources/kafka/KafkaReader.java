@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -43,7 +42,8 @@ public final class KafkaReader {
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Sink sink;
-    private final SourceSpec.Kafka spec;
+    private final BatchFetcher fetcher;
+    private final TransactionWatch watch;
     private final Optional<DatabaseTransactions> debezium;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
@@ -52,12 +52,18 @@ public final class KafkaReader {
     private Optional<Scout> scout = Optional.empty();
     private boolean readingCut;
 
-    private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, TopicAdmin admin, Sink sink) {
+    private KafkaReader(
+            SourceSpec.Kafka spec,
+            Consumer<byte[], byte[]> consumer,
+            TopicAdmin admin,
+            BatchFetcher fetcher,
+            Sink sink) {
         this.admin = admin;
         this.consumer = consumer;
         this.sink = sink;
-        this.spec = spec;
+        this.fetcher = fetcher;
         debezium = Optional.of(new DatabaseTransactions()).filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
+        watch = new TransactionWatch(admin, fetcher, debezium);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -68,8 +74,9 @@ public final class KafkaReader {
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
-        try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()))) {
-            new KafkaReader(spec, consumer, admin, sink).followAndClose();
+        try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()));
+                BatchFetcher fetcher = Consumers.openFetcher(spec, sink.name())) {
+            new KafkaReader(spec, consumer, admin, fetcher, sink).follow();
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -123,14 +130,6 @@ public final class KafkaReader {
     private boolean hasLostItsBeginning(String topic) {
         return consumer.beginningOffsets(partitionsOf(topic), PATIENCE).values().stream()
                 .anyMatch(offset -> offset > 0);
-    }
-
-    private void followAndClose() {
-        try {
-            follow();
-        } finally {
-            scout.ifPresent(Scout::close);
-        }
     }
 
     private void follow() {
@@ -234,7 +233,7 @@ public final class KafkaReader {
     private void pollFreely() {
         ConsumerRecords<byte[], byte[]> records =
                 consumer.poll(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
-        if (!records.isEmpty() && mayBeOfTransactions(records)) {
+        if (!records.isEmpty() && watch.findsOneIn(records)) {
             // These are fetched again, with the first cut.
             commit();
             startScout();
@@ -246,16 +245,8 @@ public final class KafkaReader {
         }
     }
 
-    private boolean mayBeOfTransactions(ConsumerRecords<byte[], byte[]> records) {
-        return debezium.filter(database -> StreamSupport.stream(records.spliterator(), false)
-                                .anyMatch(record -> database.transactionOf(record.topic(), record.value())
-                                        .isPresent()))
-                        .isPresent()
-                || admin.hasTransactions(records.partitions());
-    }
-
     private void startScout() {
-        scout = Optional.of(new Scout(admin, Consumers.openFetcher(spec, sink.name()), debezium));
+        scout = Optional.of(new Scout(admin, fetcher, debezium));
     }
 
     private void pollToCut(Scout ahead) {

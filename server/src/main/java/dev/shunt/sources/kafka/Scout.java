@@ -17,7 +17,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * Reads ahead of the consumer to find cuts: offsets of each partition that together hold whole transactions only. Where
  * transactions overlap, no prefix of the log does, so a cut may have gaps.
  */
-final class Scout implements AutoCloseable {
+final class Scout {
     /** How long Debezium must have sent nothing of a transaction. */
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
@@ -73,11 +73,6 @@ final class Scout implements AutoCloseable {
         }
         round = Optional.empty();
         return producers.unfinished(current.notEnding).map(unfinished -> cut(current, unfinished));
-    }
-
-    @Override
-    public void close() {
-        fetcher.close();
     }
 
     /** Empty while there is a partition that the reader has yet to notice, as a transaction may have written to it. */

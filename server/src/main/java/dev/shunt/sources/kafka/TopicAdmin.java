@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
@@ -102,21 +101,6 @@ final class TopicAdmin implements AutoCloseable {
             return new Cleanup(policy.equals("compact"), Optional.of(life).filter(_ -> policy.contains("compact")));
         } catch (AuthorizationException _) {
             return new Cleanup(false, Optional.of(KAFKAS_TOMBSTONE_LIFE));
-        }
-    }
-
-    /**
-     * Whether a producer that the brokers remember has used a transaction in one of these. False too if they will not say,
-     * as before Kafka 2.8.
-     */
-    boolean hasTransactions(Collection<TopicPartition> partitions) {
-        var options = new DescribeProducersOptions().timeoutMs(PATIENCE_MILLIS);
-        try {
-            return await(admin.describeProducers(partitions, options).all(), topicsOf(partitions)).values().stream()
-                    .flatMap(partition -> partition.activeProducers().stream())
-                    .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
-        } catch (UnsupportedVersionException _) {
-            return false;
         }
     }
 
