@@ -9,7 +9,8 @@ the rows without that condition, which for a join's key are all pairs.
 **Fix.** A lookup that gives a key is not free to come last. `PendingConditions` checks each side's key over that side's rows, in the order in
 which the joins are written, if the row has a match by the keys that cannot fail.
 
-**Left.** A lookup that a formula over the time tests, as in `now() - r.at < INTERVAL '1 hour'`, may still come last, since no store can apply that.
+That holds also for a lookup that a formula over the time tests, as in `now() - r.at < INTERVAL '1 hour'`. No store can apply that, so the test
+alone comes last (`JoinOrder.lastTests`), and the stores carry the columns that it needs.
 
 **Test.** `JoinsOnKeysTest`.
 

@@ -10,6 +10,7 @@
 - `current_user`, `current_setting()`, `version()` and their kin are bound like other functions (`SessionFunctions`).
 - The catalogs' arrays are real arrays, and the emulation of arrays is gone. So a query that is rewritten, say for a cast to `regclass`,
   keeps its own arrays too. What is left turns `indkey` and `indoption`, which must print as `1 2`, into arrays where one is wanted.
+  It goes by their names, so the binder takes that reading only for a text (`shunt_if_text`), and a user's array of such a name stays as it is.
 - A name that starts with `pg_` counts only as a table or a function. So does that of an empty catalog, which used to empty a join on a column `pg_proc`.
 
 **Test.** The two scripts on arrays in `like-postgres.sql`.

@@ -10,3 +10,10 @@ stuck now. Dropping the new `sales` beside that comment is still refused, as it 
 **Test.** `BaseTablesTest.aCommentThatIsLiveDoesNotBlockPlansOnceTheOldNameIsUsedAgain`.
 
 **Cost.** None.
+
+## After a revert
+A revert took all such comments out of the earlier text, so files that kept theirs were refused again. It now rewrites each as
+`/* once named "sales" */`, which renames nothing and counts as the live text having the comment. Keeping it as it was would not do: the revert may
+have to write another for the same name. It also finds the place for a comment after a name with a schema, where it used to write it before the dot.
+
+**Test.** `BaseTablesTest.norDoesItAfterGoingBack`. **Cost.** An export shows the comment.

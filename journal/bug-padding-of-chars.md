@@ -11,7 +11,11 @@ keeps the padding inside an array. It needs no new function, so it works at feat
 `PassingValues` guesses values from a filter's constants (examples of patterns, lengths, parts of texts, sums), and keeps those that pass. A rehearsal
 now draws again until every edited view has had rows, within its three draws.
 
-**Still let by.** A view that stays empty for another reason, such as a test of a hash or of several columns at once, and any view that uses the time.
+Under a filter on `md5` it counts up to 250,000 for a value that passes. Views of the time are compared too: the ticks are drawn like any
+table's rows, and both the view and its definition are read at the latest.
+
+**Still let by.** A view that stays empty for another reason, such as a test of several columns at once. No search can reach every view: a row for
+`md5(x) = '...'` is a preimage of that hash.
 
 **Tests.** `wider-char-*.sql` and `subquery-over-equal-chars.sql` in `EditCasesTest`; `RehearsingPlannerTest.rowsAreFoundThatPassANarrowFilter`.
 

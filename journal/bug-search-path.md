@@ -7,7 +7,8 @@
 **Fix.** The three ways to a table (the binder, the quick binder of literal writes, and `COPY`) ask `Schema.resolve` for a bare name, and a
 session answers by its `SearchPath`. A prepared statement is bound again when the path changes. `current_schema` follows it too. A graph's files are not affected.
 
-**Still open.** `current_schemas` and `pg_table_is_visible` ignore the path.
+`current_schemas` and a name that is cast to `regclass` are bound as constants by the same path. `pg_table_is_visible`, `to_regclass` and the
+printing of a `regclass` are written over `current_schemas`.
 
 **Test.** `SearchPathTest`.
 

@@ -15,7 +15,7 @@ A subquery's order also passes through a query that has subqueries of its own, w
 **Tests.** `ClockTest.aConditionThatChangesEverySecondIsKeptOutOfTheStores` and `onlyTheViewThatCannotStoreItsOrderLosesIt`, three lines of
 `FailingRowsTest.ANSWERING`, and the last two of the engine's `queries.sql`.
 
-**Left**, each with a test that is expected to fail. An order by a value that changes every second is not followed. The time does not guard the key of a left join.
+**Since then** [the order is always followed](bug-order-of-a-subquery.md#an-order-by-the-time), and [the time guards a join's key](bug-filters-came-too-late.md#subqueries-that-no-row-uses-and-keys-behind-the-time).
 
 **Cost.** A graph that needs a concession is bound and planned a few more times at each change. A view of the time with such a guard joins the
 clock, and is built again on upgrade.

@@ -32,21 +32,21 @@ import java.util.stream.Stream;
 /**
  * The part of a plan that is rehearsed: the views whose answers it could alter, and the stores that those need.
  *
- * @param views the edited ones first, and none that uses the time
+ * @param views the edited ones first
  * @param before the live dataflow, to be started on empty tables. Only its constant rows are owed, and so have a fill
  */
 record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
     static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
         GraphVersion next = plan.next();
         List<ViewDefinition> views = affected(live, next, desired).stream()
-                .filter(view -> !ClockTables.isNeededBy(view.query()))
+                .filter(view -> !ClockTables.has(view.name()))
                 .limit(mostViews)
                 .toList();
         Set<StoreId> needed = upstreamOf(
                 views.stream()
                         .flatMap(view ->
                                 Stream.concat(Stream.of(view.name()), next.views().get(view.name()).inputs().stream()))
-                        .flatMap(name -> next.catalog().relations().get(name).stores())
+                        .flatMap(name -> storesToRead(name, next.catalog()))
                         .toList(),
                 List.of(live.dataflow(), plan.transition(), next.dataflow()));
         return new Excerpt(
@@ -54,6 +54,16 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 withFills(only(needed, live.dataflow()), plan.nextFreeNumber()),
                 only(needed, plan.transition()),
                 only(needed, next.dataflow()));
+    }
+
+    /** With the clock's, if a read takes the time from it. */
+    private static Stream<StoreId> storesToRead(String name, Catalog catalog) {
+        Catalog.Readable readable = catalog.relations().get(name);
+        return readable.flows().stream().allMatch(flow -> flow.clockReaders().isEmpty())
+                ? readable.stores()
+                : Stream.concat(
+                        readable.stores(),
+                        catalog.relations().get(ClockTables.LATEST).stores());
     }
 
     /** A view can go wrong though the plan does not list it: when an input changes, or a store above it is fed anew. */

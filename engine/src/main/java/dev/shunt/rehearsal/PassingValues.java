@@ -2,6 +2,8 @@ package dev.shunt.rehearsal;
 
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.query.operator.Interrupts;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
@@ -12,12 +14,13 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Looks for values that pass a column's filters where the usual ones do not, as a view that stays empty shows nothing. It
- * guesses from the filters' constants, and tries each guess.
+ * guesses from the filters' constants, and tries each guess. Where a hash hides the way, it counts upwards.
  */
 final class PassingValues {
     private static final int MOST_CONSTANTS = 8;
@@ -25,6 +28,9 @@ final class PassingValues {
 
     /** So that the rows that pass do not all have one value. */
     private static final int VALUES_WANTED = 3;
+
+    /** Enough for a sample of one row in 65,536, as four hexadecimal digits of a hash make it. */
+    private static final int MOST_COUNTED = 250_000;
 
     private PassingValues() {}
 
@@ -48,7 +54,36 @@ final class PassingValues {
                 }
             });
         }
+        var failed = new ArrayList<Evaluator>();
+        for (int i = 0; i < tests.size(); i++) {
+            int test = i;
+            if (Stream.concat(usual.stream(), outcomes.stream()).noneMatch(passed -> passed.get(test))) {
+                failed.add(tests.get(i));
+            }
+        }
+        if (!failed.isEmpty() && filters.stream().anyMatch(PassingValues::hashes)) {
+            counted(failed, type).ifPresent(found::add);
+        }
         return found;
+    }
+
+    private static boolean hashes(Expression filter) {
+        return filter instanceof Expression.Call call
+                && (call.function() == Function.MD5 || call.arguments().stream().anyMatch(PassingValues::hashes));
+    }
+
+    /** The first number, as a value of the type, that passes one of the tests. */
+    private static Optional<Object> counted(List<Evaluator> tests, Type type) {
+        for (int number = 1; number <= MOST_COUNTED; number++) {
+            Interrupts.check();
+            String digits = Integer.toString(number);
+            Optional<Object> value = ValueMix.parse(
+                    type.kind() == Type.Kind.UUID ? "0".repeat(32 - digits.length()) + digits : digits, type);
+            if (value.isEmpty() || !passedBy(value.get(), tests).isEmpty()) {
+                return value;
+            }
+        }
+        return Optional.empty();
     }
 
     private static BitSet passedBy(Object value, List<Evaluator> tests) {

@@ -2,7 +2,6 @@ package dev.shunt.rehearsal;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
-import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
@@ -47,12 +46,12 @@ final class PlainEvaluation implements Snapshot {
 
     private static final int OTHER_ORDERS = 12;
 
-    private final ViewDefinition view;
+    private final Relation definition;
     private final List<List<Object[]>> contents = new ArrayList<>();
     private final Map<String, Catalog.Readable> relations = new HashMap<>();
 
-    PlainEvaluation(ViewDefinition view, Catalog catalog, Map<String, List<Object[]>> inputs) {
-        this.view = view;
+    PlainEvaluation(Relation definition, Catalog catalog, Map<String, List<Object[]>> inputs) {
+        this.definition = definition;
         inputs.forEach((name, rows) -> {
             List<Field> fields = catalog.relations().get(name).fields();
             List<Expression> columns =
@@ -82,12 +81,12 @@ final class PlainEvaluation implements Snapshot {
     }
 
     List<Object[]> rows() {
-        return evaluate(view.query());
+        return evaluate(definition);
     }
 
     /** Whether SQL leaves the answer open: an order has ties, or the answer depends on the order in which rows are read. */
     boolean hasOtherAnswers() {
-        if (Definitions.ties(view.query()).anyMatch(ties -> !evaluate(ties).isEmpty())) {
+        if (Definitions.ties(definition).anyMatch(ties -> !evaluate(ties).isEmpty())) {
             return true;
         }
         List<Object[]> first = rows();

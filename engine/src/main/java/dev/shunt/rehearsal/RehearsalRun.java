@@ -1,15 +1,21 @@
 package dev.shunt.rehearsal;
 
+import dev.shunt.algebra.ClockTables;
+import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.expression.Clock;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * One run of a plan in a {@link Sandbox}: it builds the live version, migrates under writes, and then writes on until the
@@ -87,10 +94,24 @@ final class RehearsalRun {
     private Optional<List<Object[]>> read(Sandbox sandbox, String name) {
         Interrupts.check();
         try {
-            return sandbox.read(next.catalog().relations().get(name));
+            Catalog.Readable readable = next.catalog().relations().get(name);
+            if (readable.flows().stream().allMatch(flow -> flow.clockReaders().isEmpty())) {
+                return sandbox.read(readable);
+            }
+            UnaryOperator<Expression> timed =
+                    atTimeOf(read(sandbox, ClockTables.LATEST).orElseThrow());
+            List<Flow> flows =
+                    readable.flows().stream().map(flow -> flow.rewrite(timed)).toList();
+            return sandbox.read(new Catalog.Readable(readable.fields(), flows, readable.checks()));
         } catch (SqlException tooManyRows) {
             return Optional.empty();
         }
+    }
+
+    /** The ticks are drawn like any table's rows, so the time lies among the other timestamps, and moves. */
+    private static UnaryOperator<Expression> atTimeOf(List<Object[]> clock) {
+        var time = new Expression.Constant(clock.getFirst()[0], Type.TIMESTAMPTZ);
+        return expression -> Clock.at(time, expression);
     }
 
     /** Says what is wrong, if anything is known to be. */
@@ -102,7 +123,9 @@ final class RehearsalRun {
         if (actual.isEmpty() || inputs.size() < names.size()) {
             return Optional.empty();
         }
-        var plain = new PlainEvaluation(view, next.catalog(), inputs);
+        boolean usesTime = ClockTables.isNeededBy(view.query());
+        Relation query = usesTime ? view.query().rewrite(atTimeOf(inputs.get(ClockTables.LATEST))) : view.query();
+        var plain = new PlainEvaluation(query, next.catalog(), inputs);
         try {
             RowDifference difference = RowDifference.between(plain.rows(), actual.get());
             if (!difference.isEmpty()) {
@@ -110,8 +133,9 @@ final class RehearsalRun {
             }
         } catch (SqlException failure) {
             // SQL does not say on which rows an expression is evaluated, so one of the two may fail alone.
-            boolean isUnwatched =
-                    next.catalog().relations().get(view.name()).checks().isEmpty();
+            // What fails by the time has no check, as each read looks for it.
+            boolean isUnwatched = !usesTime
+                    && next.catalog().relations().get(view.name()).checks().isEmpty();
             boolean overflows = failure.state() == SqlState.NUMERIC_OUT_OF_RANGE
                     || failure.state() == SqlState.DATETIME_OUT_OF_RANGE;
             return isUnwatched && overflows && rows.areExtreme()

@@ -13,8 +13,10 @@ import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,31 @@ class BaseTablesTest {
         Plan rebuild =
                 new SetAsidePlanning(planner, live, List.of(setAside)).plan(live.sources(), CAREFUL, free, setAside);
         assertThat(rebuild.next().catalog().tables()).isEqualTo(live.catalog().tables());
+    }
+
+    /** The first three are applied in turn, and then the fourth is applied and reverted, back and forth. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE s.a (id INT) | CREATE TABLE s.b /* renamed from s.a */ (id INT) | ; CREATE TABLE s.a (n INT) | CREATE TABLE s.c /* renamed from s.b */ (id INT); CREATE TABLE s.a (n INT)
+            CREATE TABLE a (id INT) | CREATE TABLE b /* renamed from a */ (id INT) | ; CREATE TABLE a (n INT) | CREATE TABLE b (id INT); CREATE TABLE a (n INT); CREATE VIEW v AS SELECT 1
+            CREATE TABLE t (x INT) | CREATE TABLE t (y /* renamed from x */ INT) | , x INT) | CREATE TABLE t (y /* renamed from x */ INT, x INT); CREATE VIEW v AS SELECT 1
+            """)
+    void norDoesItAfterGoingBack(String first, String renamed, String reuse, String later) {
+        String reused = (reuse.startsWith(",") ? renamed.substring(0, renamed.length() - 1) : renamed) + reuse;
+        var planner = new Planner();
+        var versions = new ArrayList<>(List.of(GraphVersion.EMPTY));
+        Consumer<List<SourceFile>> apply =
+                files -> versions.add(planner.plan(versions.getLast(), files, CAREFUL, 100 * versions.size())
+                        .next());
+        List.of(first, renamed, reused, later).forEach(sql -> apply.accept(graph(sql)));
+        for (int revert = 0; revert < 3; revert++) {
+            apply.accept(Reversal.sources(versions.getLast(), versions.get(versions.size() - 2)));
+        }
+
+        apply.accept(graph(reused + "; CREATE VIEW w AS SELECT 2"));
+
+        assertThat(versions.getLast().catalog().tables())
+                .isEqualTo(versions.get(3).catalog().tables());
     }
 
     @Test

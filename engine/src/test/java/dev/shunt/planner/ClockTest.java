@@ -17,9 +17,9 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views that use the time equal PostgreSQL's answer for the same time, as the clock moves and rows change. */
 class ClockTest {
@@ -178,7 +178,6 @@ CREATE VIEW below AS SELECT array_agg(id) FROM (SELECT id FROM by_second, unnest
     }
 
     @Test
-    @ExpectedToFail("S6: a view does not follow a subquery's order by a value that changes every second")
     void anOrderThatChangesEverySecondIsFollowed() throws SQLException {
         String query = "SELECT array_agg(id) FROM (SELECT id FROM events WHERE id <= 3 ORDER BY now() - at) e";
         try (Connection postgres = loaded();
@@ -188,6 +187,44 @@ CREATE VIEW below AS SELECT array_agg(id) FROM (SELECT id FROM by_second, unnest
 
             assertAgrees(rig, postgres, query, START);
         }
+    }
+
+    /** Each is a view's last clause. Only the first three keep their order as the time goes on. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            false | events ORDER BY now() - at, id
+            false | ages ORDER BY extract(epoch FROM age) DESC NULLS LAST, id
+            false | events ORDER BY now(), local - localtimestamp, id
+            true  | events WHERE id BETWEEN 1490 AND 1510 ORDER BY abs(extract(epoch FROM now() - at)), id
+            true  | ages WHERE id BETWEEN 1490 AND 1510 ORDER BY greatest(age, -age), id
+            true  | (SELECT id, age FROM ages WHERE id % 50 = 0 UNION ALL VALUES (0, now() - '2100-03-10Z')) u ORDER BY age, id
+            """)
+    void anOrderByTheTimeIsFollowedAndCostsASecondLittleIfItStays(boolean changes, String from) throws SQLException {
+        String ages = "SELECT id, now() - at AS age FROM events";
+        String query = "SELECT md5(string_agg(id::text, ',')) FROM (SELECT id FROM " + from + ") e";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, "CREATE VIEW ages AS " + ages + "; CREATE VIEW v AS " + query);
+            Instant time = START;
+            rig.tick(Instant.EPOCH, time);
+            for (long seconds : List.of(1L, 20L, 3600L)) {
+                long touched = rig.tick(time, time.plusSeconds(seconds));
+                time = time.plusSeconds(seconds);
+                assertThat(changes || touched < 200)
+                        .as("%d entries touched", touched)
+                        .isTrue();
+                assertAgrees(rig, postgres, "WITH ages AS (" + ages + ") " + query, time);
+            }
+        }
+    }
+
+    @Test
+    void anOrderDoesNotLetInAnotherUseThatIsRefused() {
+        List<SourceFile> graph = graph(
+                "CREATE VIEW v AS SELECT array_agg(id), max(now() - at) FROM (SELECT * FROM events ORDER BY abs(extract(epoch FROM now() - at))) e");
+
+        assertThatThrownBy(() -> new Planner().plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1))
+                .isInstanceOf(Refusal.class);
     }
 
     @Test

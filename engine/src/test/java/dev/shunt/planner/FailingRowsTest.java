@@ -41,7 +41,26 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
 
     private static final String REGION = "(SELECT region FROM cities WHERE name = c.city)";
 
+    private static final String BAD_SUM = "(SELECT sum(ref::int) FROM events)";
+
     static final List<String> ANSWERING = List.of(
+            "SELECT id, CASE WHEN id > 5 THEN " + BAD_SUM + " END FROM customers",
+            "SELECT COALESCE(id, " + BAD_SUM + "), id > 0 OR " + BAD_SUM + " > 0 AS a, id < 0 AND " + BAD_SUM
+                    + " > 0 FROM customers",
+            "SELECT max(" + BAD_SUM + ") FILTER (WHERE id > 5) FROM customers",
+            "SELECT c.id, " + BAD_SUM + " FROM customers c JOIN orders o ON o.id = c.id",
+            "SELECT c.id, " + BAD_SUM + " FROM customers c, nothing",
+            "SELECT * FROM (SELECT id, " + BAD_SUM + " FROM customers) c WHERE id > 5",
+            "SELECT id, CASE WHEN opened > current_date THEN " + BAD_SUM + " END FROM events",
+            "SELECT id, CASE WHEN kind = 'cart' THEN (SELECT customer FROM orders WHERE id = ref::int) END FROM events",
+            "SELECT id, CASE WHEN id = 1 THEN (SELECT ref::int FROM events WHERE id = c.id) ELSE 0 END FROM customers c",
+            "SELECT CASE WHEN id = 1 THEN (SELECT max(ref::int) FROM events WHERE id <= c.id) END FROM customers c",
+            "SELECT id, (SELECT sum(ref::int) FROM events WHERE id = customer) FROM orders",
+            "SELECT id, (SELECT count(*) FROM events WHERE id = customer AND ref::int > 0) FROM orders",
+            "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE opened > current_date",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int WHERE opened > current_date",
+            "SELECT e.id FROM orders o, events e WHERE o.id = e.ref::int AND opened > now() - INTERVAL '1 day'",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int WHERE opened - (e.id - 1) * 100000 > current_date - 90000",
             "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE jsonb_typeof(payload) = 'array'",
             "SELECT id, key FROM events CROSS JOIN LATERAL jsonb_each(payload) WHERE kind = 'ping' AND key = 'a'",
             "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE 2 / id = 2",
@@ -78,6 +97,16 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                     + " = 'BE')");
 
     static final List<String> FAILING = List.of(
+            "SELECT id, " + BAD_SUM + " FROM customers",
+            "SELECT " + BAD_SUM,
+            "SELECT c.id, " + BAD_SUM + " FROM customers c, orders",
+            "SELECT CASE WHEN id > 5 THEN " + BAD_SUM + " WHEN id = 2 THEN " + BAD_SUM + " + 1 END FROM customers",
+            "SELECT id = 1 OR " + BAD_SUM + " > 0 FROM customers",
+            "SELECT CASE WHEN id = 2 THEN (SELECT ref::int FROM events WHERE id = c.id) END FROM customers c",
+            "SELECT CASE WHEN kind = 'ping' THEN (SELECT customer FROM orders WHERE id = ref::int) END FROM events",
+            "SELECT (SELECT count(*) FROM events WHERE id = c.id AND ref::int > 0) FROM customers c",
+            "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE opened < current_date",
+            "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.id + 1 WHERE due::date < current_date",
             "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE kind = 'ping'",
             "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE kind = 'ping'",
             "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int JOIN customers c ON c.id = o.code::int",
@@ -124,23 +153,43 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail("S10: a subquery that is not correlated is computed although no row uses it")
     void aSubqueryOfNoRowsFailsNothing() throws SQLException {
         rowsThatAreLeftOutFailNothing("SELECT id, (SELECT max(" + REGION + ") FROM customers c) FROM nothing");
     }
 
     @Test
-    @ExpectedToFail("S10: a subquery in a CASE is computed for the rows that take another branch")
     void aSubqueryInAnotherBranchFailsNothing() throws SQLException {
         rowsThatAreLeftOutFailNothing("SELECT id, CASE WHEN id = 1 THEN (SELECT " + REGION
                 + " FROM customers c WHERE c.id = e.id) END FROM events e");
     }
 
     @Test
-    @ExpectedToFail("S7: a condition on the time does not guard the key of a left join")
     void theTimeGuardsTheKeyOfALeftJoin() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE opened - (e.id - 1) * 100000 > current_date - 90000");
+    }
+
+    @Test
+    void aSubqueryFailsFromTheFirstRowThatUsesItUntilTheLast() throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(
+                        postgres, graph("SELECT CASE WHEN id > 1 THEN " + BAD_SUM + " END FROM nothing"))) {
+            for (String write : List.of(
+                    "INSERT INTO nothing VALUES (1)",
+                    "INSERT INTO nothing VALUES (2)",
+                    "DELETE FROM nothing WHERE id = 2",
+                    "INSERT INTO nothing VALUES (3); DELETE FROM events WHERE id > 1")) {
+                rig.mirror(write);
+                rig.verify("after " + write);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("S7: a condition that changes every second does not guard a join's key or a subquery")
+    void anAgeGuardsTheKeyOfALeftJoin() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE now() - opened < INTERVAL '1 hour'");
     }
 
     @Test

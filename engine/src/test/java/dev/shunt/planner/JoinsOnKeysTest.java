@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
 class JoinsOnKeysTest {
@@ -45,8 +44,6 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
 
     @Test
-    @ExpectedToFail(
-            "V12: a left join that a formula over the time tests comes last, so what it ties together is a product")
     void norWhereTheTimeTestsALeftJoin() throws SQLException {
         noProductIsStoredOrWorkedThrough(
                 "SELECT p.id, d.name FROM parcels p LEFT JOIN routes r ON r.id = p.route JOIN depots d ON d.id = coalesce(r.depot, 1) WHERE coalesce(extract(epoch FROM now()) - r.firm > 0, true)");

@@ -72,15 +72,27 @@ class RehearsingPlannerTest {
     }
 
     @Test
-    @ExpectedToFail("A rehearsal passes without comparing a view that stays empty")
     void rowsAreFoundThatPassAFilterOnAHash() {
         assertThat(rehearse(plan(planner, "md5(status) LIKE 'abcd%'"))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 
     @Test
-    @ExpectedToFail("A rehearsal leaves out the views of the time")
     void aViewOfTheTimeIsCompared() {
         assertThat(rehearse(plan(planner, "shop < extract(year FROM now())")))
+                .isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shop < extract(year FROM now()) - 2020", "DATE '2024-01-28' + shop < now()"})
+    void aWrongPlanForAViewOfTheTimeIsFound(String filter) {
+        assertThat(rehearse(claiming(filter, plan(planner, filter.replace('<', '>')))))
+                .isInstanceOf(RehearsalOutcome.Failed.class);
+    }
+
+    @Test
+    @ExpectedToFail("A rehearsal passes without comparing a view that none of its rows reaches")
+    void rowsAreFoundThatHaveAGivenHash() {
+        assertThat(rehearse(plan(planner, "md5(status) = md5('a secret')")))
                 .isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 

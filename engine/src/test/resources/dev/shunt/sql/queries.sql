@@ -207,3 +207,12 @@ SELECT id, d IN (d::timestamptz + interval '1 hour', '2024-01-31 10:00') FROM t
 -- A subquery's order passes a query that has subqueries of its own
 SELECT array_agg(x) FROM (SELECT (SELECT count(*) FROM u WHERE u.id = o.a) || '/' || id AS x FROM (SELECT * FROM t ORDER BY id DESC) o) p
 SELECT array_agg(id) FROM (SELECT id FROM (SELECT * FROM t ORDER BY id DESC) o WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.id = o.a + 100)) p
+-- A subquery fails only for the rows that use it
+SELECT id, CASE WHEN id < 0 THEN (SELECT sum(1 / (id - id)) FROM u) ELSE 0 END, coalesce(id, (SELECT max(1 / (id - id)) FROM u)) FROM t
+SELECT id, CASE WHEN id = 2 THEN (SELECT sum(10 / (u.id - 1)) FROM u WHERE u.id = t.id) END FROM t
+SELECT id, CASE WHEN id > 1 THEN (SELECT count(*) FROM u WHERE u.id = 2 / (t.id - 1)) END FROM t
+SELECT id, CASE WHEN f THEN (SELECT sum(10 / id) FROM u) WHEN a = 1 THEN -(SELECT sum(10 / id) FROM u) ELSE (SELECT sum(10 / id) FROM u) + 1 END FROM t
+SELECT id, f OR a IN (SELECT 2 / id FROM u), f AND a NOT IN (SELECT 2 / u.id FROM u WHERE u.a = t.a), f AND EXISTS (SELECT 1 FROM u WHERE 2 / id = 1) FROM t
+SELECT a, sum((SELECT max(10 / id) FROM u)) FILTER (WHERE f), CASE WHEN count(*) > 1 THEN (SELECT max(10 / id) FROM u) END FROM t GROUP BY ROLLUP (a)
+SELECT coalesce((SELECT 9 / id FROM u WHERE id = t.a + 2), (SELECT 8 / id FROM u WHERE id = t.a + 1), (SELECT 7 / id FROM u WHERE id = t.id)) FROM t
+SELECT id, (SELECT sum(CASE WHEN u.id > t.id THEN (SELECT max(10 / id) FROM u) END) FROM u WHERE u.a = t.a) FROM t

@@ -129,6 +129,9 @@ public final class Planner {
             Plan plan = planning.apply(graph.graph());
             SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
             if (readers.isEmpty()) {
+                if (graph.restoreOrders()) {
+                    continue;
+                }
                 return plan;
             }
             Dataflow next = plan.next().dataflow();

@@ -14,7 +14,8 @@ public final class Reversal {
 
     /**
      * That version's own, with a "renamed from" comment at each table and column that has had another name since. This
-     * is no guess: a table keeps its store, and a column its first slot, and no other is ever given either.
+     * is no guess: a table keeps its store, and a column its first slot, and no other is ever given either. Its own
+     * comments are marked as done.
      */
     public static List<SourceFile> sources(GraphVersion live, GraphVersion earlier) {
         var renamings = new ArrayList<Renaming>();

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.system.dialect.Oids;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -67,11 +68,21 @@ record SearchPath(List<String> schemas) {
         }
 
         @Override
-        public Optional<String> currentSchema() {
+        public List<String> currentSchemas() {
             return path.schemas.stream()
                     .filter(schema -> schema.equals(PUBLIC)
                             || names.relations().keySet().stream().anyMatch(name -> name.startsWith(schema + ".")))
-                    .findFirst();
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public long oidOf(String bareName) {
+            String name = resolve(bareName);
+            int dot = name.indexOf('.');
+            return bareName.startsWith("pg_") && names.table(name).isEmpty()
+                    ? Oids.of(SYSTEM, bareName)
+                    : Oids.of(dot < 0 ? PUBLIC : name.substring(0, dot), name.substring(dot + 1));
         }
 
         @Override

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script of like-postgres.sql here and on PostgreSQL, and compares counts, rows, warnings and errors. */
 class LikePostgresTest {
@@ -58,14 +57,12 @@ class LikePostgresTest {
     }
 
     @Test
-    @ExpectedToFail("S4: beside the catalogs' dialect, a user's array named indkey is taken for a vector")
     void anArrayMayHaveTheNameOfAVector() throws SQLException {
         answersAsPostgresDoes(
                 "SELECT indkey[1] AS first, pg_catalog.quote_ident('a') FROM (SELECT ARRAY[7] AS indkey) i");
     }
 
     @Test
-    @ExpectedToFail("An unknown setting is NULL if its name is computed")
     void anUnknownSettingIsAnErrorHoweverItIsNamed() throws SQLException {
         answersAsPostgresDoes("SELECT current_setting('no_' || 'such') AS value");
     }

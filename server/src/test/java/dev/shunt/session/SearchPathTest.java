@@ -15,7 +15,6 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -80,9 +79,28 @@ class SearchPathTest {
     }
 
     @Test
-    @ExpectedToFail("W15: current_schemas and pg_table_is_visible ignore search_path")
     void theCatalogsFunctionsFollowThePath() throws SQLException {
         assertThat(rows(connection, "SELECT current_schemas(false)")).isEqualTo("{staging}");
+    }
+
+    @Test
+    void soDoVisibilityAndTheNamesOfRelations() throws SQLException {
+        execute(connection, "SET search_path = nowhere, \"Odd, one\", staging, public, staging");
+        assertThat(rows(connection, "SELECT current_schemas(true)"))
+                .isEqualTo("{pg_catalog,\"Odd, one\",staging,public}");
+        execute(connection, "SET search_path = staging, public");
+        String tables =
+                " FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relname IN ('item', 'pair')";
+        assertThat(rows(connection, "SELECT nspname, relname" + tables + " AND pg_table_is_visible(c.oid) ORDER BY 2"))
+                .isEqualTo("staging,item;public,pair");
+        assertThat(rows(connection, "SELECT nspname" + tables + " AND c.oid = 'item'::regclass"))
+                .isEqualTo("staging");
+        assertThat(rows(connection, "SELECT c.oid::regclass::text" + tables + " AND nspname = 'public' ORDER BY 1"))
+                .isEqualTo("pair;public.item");
+        assertThat(rows(
+                        connection,
+                        "SELECT to_regclass('item'), to_regclass('staging.item'), to_regclass('public.item')"))
+                .isEqualTo("item,item,public.item");
     }
 
     @Test

@@ -222,3 +222,16 @@ SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
 SELECT pg_catalog.set_config('application_name', 'a=b', false)
 SELECT current_setting('application_name') || '!' AS name
 SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL
+
+-- An array may have the name of one of the catalogs' vectors, even beside one.
+SELECT my_indkey[1] AS first, my_indkey[1:1] AS part, 7 = ANY (my_indkey) AS has, array_lower(my_indkey, 1) AS low, my_indkey::int[] AS whole, indkey[0] AS key, (indkey::int2[])[0] AS cast_key FROM (SELECT ARRAY[7, 1.6] AS my_indkey) a, pg_index WHERE indrelid = 'pair'::regclass
+SELECT typname[1] AS first FROM (SELECT ARRAY[7] AS typname) a WHERE pg_catalog.quote_ident('a') = 'a'
+
+-- A setting must exist unless the call says otherwise. The schemas can be read in any place.
+SELECT current_setting('no_such', true) AS a, current_setting(NULL::text) AS b, current_setting('no_such', NULL) AS c, current_setting('client' || '_encoding') AS d
+SELECT current_setting('no_such', false) AS value
+SELECT current_setting(name) AS value FROM (VALUES ('client_encoding'), ('no_such')) n (name)
+SELECT current_setting(name) AS value FROM item
+SELECT current_schemas(true), current_schemas(NULL) AS none, (current_schemas(false))[1] AS first, 'public' = ANY (current_schemas(false)) AS has
+SELECT s FROM unnest(pg_catalog.current_schemas(true)) s
+SELECT s FROM current_schemas(true) s

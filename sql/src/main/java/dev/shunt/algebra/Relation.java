@@ -1,6 +1,7 @@
 package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -95,6 +96,14 @@ public sealed interface Relation {
 
     /** The condition sees the left columns, then the right. */
     record Join(JoinKind kind, Relation left, Relation right, Expression condition) implements Relation {
+        /** Whether it adds the one row of an aggregate to the left rows that ask for it. If none does, that need not be computed. */
+        public boolean isOnDemand() {
+            return kind == JoinKind.LEFT
+                    && right instanceof Aggregate total
+                    && total.keys.isEmpty()
+                    && Expressions.columns(condition).length() <= left.types().size();
+        }
+
         @Override
         public List<Type> types() {
             return kind.keepsRightColumns() ? Lists.concatenate(left.types(), right.types()) : left.types();

@@ -18,8 +18,13 @@ public interface Schema {
     /** Fails if a connection has no such setting. */
     default void requireSetting(String name) {}
 
-    /** The first schema in which bare names are looked for, of those that exist. */
-    default Optional<String> currentSchema() {
-        return Optional.of("public");
+    /** The schemas in which bare names are looked for, of those that exist. */
+    default List<String> currentSchemas() {
+        return List.of("public");
+    }
+
+    /** What the catalogs know the relation with this bare name by. */
+    default long oidOf(String bareName) {
+        return 0;
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import java.util.ArrayList;
@@ -36,6 +37,10 @@ final class SpecialForms {
     static Expression singleValue(Typing typing, List<Expression> arguments) {
         List<Expression> known = typing.known(arguments);
         return new Call(Function.SINGLE_VALUE, known, known.getLast().type());
+    }
+
+    static Object unknownSetting(Object name) {
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + '"');
     }
 
     static Expression coalesce(Typing typing, List<Expression> arguments) {

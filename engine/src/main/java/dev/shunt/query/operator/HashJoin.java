@@ -3,6 +3,8 @@ package dev.shunt.query.operator;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.RowCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +71,9 @@ public final class HashJoin implements RowCursor {
 
     private final JoinKind kind;
     private final JoinKeys keys;
+    /** Whether the left row alone decides a match. The right input, which may fail, is then not read until one passes. */
+    private final boolean onDemand;
+
     private final Input left;
     private final Input right;
     private final Function<Expression, RowCursor> filteredRight;
@@ -92,6 +97,10 @@ public final class HashJoin implements RowCursor {
             MemoryAllowance allowance) {
         this.kind = join.kind();
         this.keys = new JoinKeys(join);
+        this.onDemand = kind == JoinKind.LEFT
+                && Expressions.columns(join.condition()).length()
+                        <= join.left().types().size()
+                && !Facts.canFail(join.condition());
         this.left = new Input(left, join.left().types().size());
         this.right = new Input(right, join.right().types().size());
         this.filteredRight = filteredRight;
@@ -100,6 +109,14 @@ public final class HashJoin implements RowCursor {
 
     @Override
     public Object[] next() {
+        if (!started && onDemand) {
+            Object[] row = left.next();
+            Object[] unmatched = row == null ? null : RowFunction.concatenate(row, right.nulls);
+            if (row == null || !keys.matches(unmatched)) {
+                return unmatched;
+            }
+            left.readAhead.add(row);
+        }
         if (!started) {
             started = true;
             hashSmallerInput();

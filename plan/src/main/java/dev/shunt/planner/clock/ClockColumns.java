@@ -43,9 +43,12 @@ final class ClockColumns {
 
     private final Relation input;
     private final Map<Expression, Expression> added = new HashMap<>();
+    private final boolean eachSecond;
     private Relation current;
 
-    ClockColumns(Relation input) {
+    /** @param eachSecond whether to add columns that change every second too, so that no call is left */
+    ClockColumns(Relation input, boolean eachSecond) {
+        this.eachSecond = eachSecond;
         this.input = input;
         current = input;
     }
@@ -54,7 +57,7 @@ final class ClockColumns {
         return current;
     }
 
-    /** The same value, from {@link #relation}. What changes each second, and is not just compared with, stays a call. */
+    /** The same value, from {@link #relation}. What changes each second, and is not just compared with, may stay a call. */
     Expression replace(Expression expression) {
         if (!(expression instanceof Call call) || !Clock.isIn(call)) {
             return expression;
@@ -66,7 +69,7 @@ final class ClockColumns {
     }
 
     private Expression replaceCall(Call call) {
-        if (isDaily(call)) {
+        if (isDaily(call) || (eachSecond && call.function() == Function.CLOCK)) {
             return join(JoinKind.INNER, valuesOf(List.of(call)), _ -> Expression.TRUE)
                     .getFirst();
         }
@@ -97,7 +100,8 @@ final class ClockColumns {
         }
         Expression period = truncate(units.getFirst(), unlessItFails(value));
         Expression edge = truncate(units.getFirst(), cutoff);
-        var periods = new ClockColumns(Relation.Sort.fence(new Relation.Aggregate(input, List.of(period), List.of())));
+        var periods = new ClockColumns(
+                Relation.Sort.fence(new Relation.Aggregate(input, List.of(period), List.of())), eachSecond);
         var own = new Column(0, period.type());
         Expression whole = periods.compare(test, own, edge, units.subList(1, units.size()));
         Expression exact = value.type().kind() == Type.Kind.DATE

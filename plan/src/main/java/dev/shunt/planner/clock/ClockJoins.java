@@ -1,5 +1,6 @@
 package dev.shunt.planner.clock;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
@@ -17,11 +18,20 @@ final class ClockJoins {
     /** While a join's left side grows, the columns of its right are numbered from here. */
     private static final int RIGHT = 1 << 16;
 
-    private ClockJoins() {}
+    private final boolean eachSecond;
 
-    static Relation rewrite(Relation written) {
-        List<Relation> inputs =
-                written.inputs().stream().map(ClockJoins::rewrite).toList();
+    /** @param eachSecond whether to join even what changes every second, and so rewrites the stores that hold it */
+    ClockJoins(boolean eachSecond) {
+        this.eachSecond = eachSecond;
+    }
+
+    Relation rewrite(Relation written) {
+        if (eachSecond && written instanceof Relation.Values values && ClockTables.isNeededBy(values)) {
+            return Relations.unionAll(values.rows().stream()
+                    .map(row -> overColumns(new Relation.Project(Relations.ONE_EMPTY_ROW, row)))
+                    .toList());
+        }
+        List<Relation> inputs = written.inputs().stream().map(this::rewrite).toList();
         Relation relation = written.with(inputs, UnaryOperator.identity());
         if (inputs.isEmpty() || relation.expressions().stream().noneMatch(Clock::isIn)) {
             return relation;
@@ -42,19 +52,19 @@ final class ClockJoins {
     }
 
     /** The other conditions come first, as they may be all that keeps the input from being a product. */
-    private static Relation filter(Relation input, List<Expression> conditions) {
+    private Relation filter(Relation input, List<Expression> conditions) {
         Map<Boolean, List<Expression>> timed = conditions.stream().collect(Collectors.partitioningBy(Clock::isIn));
         var filter = new Relation.Filter(Relations.filter(input, timed.get(false)), Expressions.and(timed.get(true)));
         return timed.get(true).isEmpty() ? filter.input() : withoutAdded(overColumns(filter), input);
     }
 
-    private static Relation outerJoin(Relation.Join join) {
+    private Relation outerJoin(Relation.Join join) {
         int width = Relations.width(join.left());
         Map<Boolean, List<Expression>> ofRight = Expressions.conjuncts(join.condition()).stream()
                 .collect(Collectors.partitioningBy(condition -> join.kind() != JoinKind.FULL
                         && Expressions.columns(condition).nextSetBit(0) >= width));
         Relation right = filter(join.right(), Relations.shift(ofRight.get(true), -width));
-        var left = new ClockColumns(join.left());
+        var left = new ClockColumns(join.left(), eachSecond);
         Expression condition = left.replace(Expressions.remap(
                 Expressions.and(ofRight.get(false)), index -> index < width ? index : index - width + RIGHT));
         int wider = Relations.width(left.relation());
@@ -67,8 +77,8 @@ final class ClockJoins {
                 join.left());
     }
 
-    private static Relation overColumns(Relation relation) {
-        var columns = new ClockColumns(relation.inputs().getFirst());
+    private Relation overColumns(Relation relation) {
+        var columns = new ClockColumns(relation.inputs().getFirst(), eachSecond);
         Relation replaced = relation.with(relation.inputs(), columns::replace);
         return replaced.with(List.of(columns.relation()), UnaryOperator.identity());
     }

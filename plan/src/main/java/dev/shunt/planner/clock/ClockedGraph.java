@@ -27,7 +27,9 @@ public final class ClockedGraph {
     private final Graph written;
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
+    private final Set<String> joinedEachSecond = new HashSet<>();
     private final Concessions concessions;
+    private boolean followsOrders;
 
     /** The views whose state needed the time before it was joined. */
     private final Set<String> suspected = new HashSet<>();
@@ -81,8 +83,20 @@ public final class ClockedGraph {
      * @param storing the views that need those stores
      */
     public boolean adapt(Set<String> readers, List<String> storing) {
+        if (followsOrders) {
+            return joined.addAll(readers) || joinedEachSecond.addAll(readers);
+        }
         suspected.addAll(storing);
         return joined.addAll(readers) || concede(storing) || concede(suspected);
+    }
+
+    /**
+     * For a graph that has proved acceptable. A view that was so only without a subquery's order gets that back, and is sorted
+     * again every second: it may be live, so it cannot be refused. False if there is no such view.
+     */
+    public boolean restoreOrders() {
+        followsOrders = true;
+        return concessions.restoreOrders();
     }
 
     /** Only the first of them gives way, as the others may just be reading it. */
@@ -100,7 +114,9 @@ public final class ClockedGraph {
         if (view.name().equals(ClockTables.LATEST)) {
             return with(view, view.query().rewrite(value -> Clock.at(start, value)));
         }
-        return joined.contains(view.name()) ? with(view, ClockJoins.rewrite(view.query())) : view;
+        return joined.contains(view.name())
+                ? with(view, new ClockJoins(joinedEachSecond.contains(view.name())).rewrite(view.query()))
+                : view;
     }
 
     private static ViewDefinition with(ViewDefinition view, Relation query) {

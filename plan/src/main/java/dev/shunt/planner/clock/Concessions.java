@@ -12,13 +12,16 @@ import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.value.Type;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Gives up, a step at a time, what a view would store only to follow PostgreSQL where SQL leaves the answer open, or to notice a
  * bad escape in a JSON. A view whose state would change every second is otherwise refused, although it may be live.
+ * A subquery's order is given up only to learn that nothing else is in the way.
  */
 final class Concessions {
     private record Step(Subqueries subqueries, boolean checksJson) {}
@@ -32,6 +35,7 @@ final class Concessions {
     private final Map<Subqueries, Map<String, Relation>> readings = new EnumMap<>(Subqueries.class);
     private final Map<String, Integer> stepsTaken = new HashMap<>();
     private final Map<String, Relation> queries = new HashMap<>();
+    private final Set<String> unordered = new HashSet<>();
 
     Concessions(List<SourceFile> sources) {
         this.sources = sources;
@@ -53,10 +57,18 @@ final class Concessions {
             Relation after = step.checksJson ? read : read.rewrite(Concessions::withUncheckedJson);
             if (!after.equals(before)) {
                 queries.put(view.name(), after);
+                if (step.subqueries == Subqueries.UNORDERED) {
+                    unordered.add(view.name());
+                }
                 return true;
             }
         }
         return false;
+    }
+
+    /** Takes back all that the views without their order have given up. False if there are none. */
+    boolean restoreOrders() {
+        return queries.keySet().removeAll(unordered);
     }
 
     private Map<String, Relation> read(Subqueries subqueries) {

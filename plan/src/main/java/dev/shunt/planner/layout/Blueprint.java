@@ -164,13 +164,23 @@ public final class Blueprint {
         List<Tap> found = taps.get(id);
         if (found == null) {
             found = JoinOrder.isJoin(rows)
-                    ? joins.join(rows, leaves).tapsFor(rows)
+                    ? joined(rows, leaves)
                     : unfiltered(rows, Lists.concatenate(leaves, rows.conjuncts())).stream()
                             .map(tap -> tap.where(rows.conjuncts()))
                             .toList();
             taps.put(id, found);
         }
         return found;
+    }
+
+    private List<Tap> joined(Rows rows, List<Term> leaves) {
+        List<Term> last = joins.order(rows).lastTests();
+        if (last.isEmpty()) {
+            return joins.join(rows, leaves).tapsFor(rows);
+        }
+        return taps(rows.keeping(condition -> !last.contains(condition)), Lists.concatenate(leaves, last)).stream()
+                .map(tap -> tap.where(last))
+                .toList();
     }
 
     GroupDesign groups(Atom.Group group) {

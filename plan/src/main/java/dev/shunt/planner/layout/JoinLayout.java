@@ -116,7 +116,7 @@ final class JoinLayout {
         return new LayoutSearch(shared, hindsight, blueprint.liveIndexes(), this::order);
     }
 
-    private JoinOrder order(Rows rows) {
+    JoinOrder order(Rows rows) {
         return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint::keyOf));
     }
 }

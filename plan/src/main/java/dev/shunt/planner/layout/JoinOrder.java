@@ -150,9 +150,17 @@ final class JoinOrder {
 
     /** The lookups on which nothing else hangs. */
     Stream<Instance> freeLookups() {
-        return attachments.stream()
-                .filter(each ->
-                        each.isLookup() && canComeLast(each) && (!givesJoinKey(each) || isTestedEachSecond(each)));
+        return attachments.stream().filter(each -> each.isLookup() && canComeLast(each) && !givesJoinKey(each));
+    }
+
+    /** The tests of a formula over the time on a lookup that cannot come last. No store can apply them, so they wait for all joins. */
+    List<Term> lastTests() {
+        return rows.conditions().stream()
+                .filter(JoinOrder::changesEachSecond)
+                .filter(condition -> Terms.leaves(condition).stream()
+                        .map(Term.Leaf::instance)
+                        .anyMatch(instance -> instance.isLookup() && givesJoinKey(instance)))
+                .toList();
     }
 
     /** Those of two or more, the largest first. */
@@ -192,14 +200,12 @@ final class JoinOrder {
                 .anyMatch(leaves -> holdsOneOf(Set.of(lookup), leaves) && !supplies(near, leaves));
     }
 
-    /** No store can hold rows by such a test, unless it only compares them with the time. So the lookup must come last. */
-    private boolean isTestedEachSecond(Instance lookup) {
-        return rows.conditions().stream()
-                .filter(condition -> holdsOneOf(Set.of(lookup), List.copyOf(Terms.leaves(condition))))
-                .anyMatch(condition -> condition instanceof Term.Call call
-                        && call.arguments().stream()
-                                .anyMatch(side -> Terms.usesClock(side)
-                                        && !Terms.leaves(side).isEmpty()));
+    /** A store can follow a test that only compares its rows with the time. */
+    private static boolean changesEachSecond(Term condition) {
+        return condition instanceof Term.Call call
+                && call.arguments().stream()
+                        .anyMatch(side ->
+                                Terms.usesClock(side) && !Terms.leaves(side).isEmpty());
     }
 
     private boolean canComeLast(Instance attachment) {

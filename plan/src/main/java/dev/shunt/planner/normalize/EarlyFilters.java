@@ -6,7 +6,6 @@ import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.sql.decorrelate.Relations;
@@ -156,11 +155,9 @@ final class EarlyFilters {
 
     /** One that can fail would meet rows that the join discards. It moves only if it may be all that averts a product. */
     private Optional<Relation> acrossJoin(Relation side, Expression condition) {
-        boolean joins = condition instanceof Expression.Call call
-                && call.function() == Function.EQUAL
-                && call.arguments().stream()
-                        .noneMatch(value -> Expressions.columns(value).isEmpty());
-        return joins || !Relations.canFailOver(side, condition) ? lower(side, condition) : Optional.empty();
+        return Relations.equatesColumns(condition) || !Relations.canFailOver(side, condition)
+                ? lower(side, condition)
+                : Optional.empty();
     }
 
     private Optional<Relation> intoWindow(Relation window, List<Expression> partition, Expression condition) {

@@ -51,6 +51,23 @@ final class PendingConditions {
         new PendingConditions(draft, note).filtered(false);
     }
 
+    /** The relation's rows in the parts that keys tie together, each with the conditions on it alone. */
+    static List<Rows> joinedParts(NormalRelation relation) {
+        Rows rows = relation.rows().supplying(List.of());
+        var whole = new PendingConditions(Draft.safe(new NormalRelation(rows, List.of())), (_, _) -> {});
+        List<Set<Instance>> parts = rows.instances().stream()
+                .filter(instance -> !isSingleRow(instance))
+                .map(instance -> whole.joinedWith(new HashSet<>(Set.of(instance)), Set.of()))
+                .distinct()
+                .toList();
+        if (parts.size() <= 1) {
+            return rows.equals(Rows.UNIT) ? List.of() : List.of(rows);
+        }
+        return parts.stream()
+                .map(part -> whole.part(part, List.of()).trimmed().rows())
+                .toList();
+    }
+
     /**
      * No check can watch conditions on the time, and whether another fails depends on them. So the others are made one with
      * them, which keeps them out of the stores, and each read tries them all. A join's keys must be stored, and are watched.
@@ -174,7 +191,7 @@ final class PendingConditions {
                 .forEach(members -> conjuncts.addAll(
                         Terms.allEqual(members.stream().filter(isWithin).toList())));
         rows.conditions().stream()
-                .filter(condition -> !untimed || !Terms.usesClock(condition))
+                .filter(condition -> !untimed || !Terms.usesClock(condition) || isGuard(condition))
                 .map(condition -> Terms.replaceLeaves(
                         condition,
                         leaf -> rows.classOf(leaf).stream()
@@ -196,6 +213,11 @@ final class PendingConditions {
 
     /** The instances that the term reads, and all that keys or anchors tie to them. A tie that reaches one avoided does not count. */
     private Set<Instance> joinedWith(Term term, Set<Instance> avoided) {
+        return joinedWith(manyRowsIn(term), avoided);
+    }
+
+    /** Adds to the instances that it is given. */
+    private Set<Instance> joinedWith(Set<Instance> found, Set<Instance> avoided) {
         Rows rows = draft.block().rows();
         var links = new ArrayList<Set<Instance>>();
         rows.classes().forEach(members -> links.add(manyRowsIn(members)));
@@ -207,7 +229,6 @@ final class PendingConditions {
                 links.add(link);
             }
         }
-        Set<Instance> found = manyRowsIn(term);
         links.removeIf(link -> link.stream().anyMatch(each -> avoided.contains(each) && !found.contains(each)));
         int before;
         do {
@@ -216,6 +237,14 @@ final class PendingConditions {
             links.stream().filter(link -> !Collections.disjoint(link, found)).forEach(found::addAll);
         } while (found.size() > before);
         return found;
+    }
+
+    /** Only the binder's guards try whether they fail, and a view gives those up before it is refused. */
+    private static boolean isGuard(Term condition) {
+        return condition instanceof Term.Call call
+                && (call.function() == Function.FAILURE_OF
+                        ? Terms.usesClock(call)
+                        : call.arguments().stream().anyMatch(PendingConditions::isGuard));
     }
 
     private static boolean hasTwoSides(Term conjunct) {

@@ -11,12 +11,14 @@ import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.normalize.NormalView.Hazard;
+import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -84,6 +86,9 @@ final class ViewNormalizer {
             case Relation.Values values -> values(values);
             case Relation.Filter filter -> filter(draft(filter.input()), filter.condition());
             case Relation.Project project -> project(draft(project.input()), project.columns());
+            case Relation.Join join
+            when join.isOnDemand() && Relations.canFail(join.right()) && !Facts.canFail(join.condition()) ->
+                onDemand(join);
             case Relation.Join join ->
                 join.kind() == JoinKind.INNER
                         ? filter(product(draft(join.left()), draft(join.right())), join.condition())
@@ -139,6 +144,50 @@ final class ViewNormalizer {
                 product.with(concatenate(first.columns(), second.columns())),
                 concatenate(left.risky(), right.risky()),
                 concatenate(first.pending(), second.pending()));
+    }
+
+    /** The aggregate is always kept, as it is in a product. Only its failures wait until some row asks for it. */
+    private Draft onDemand(Relation.Join join) {
+        Draft left = draft(join.left());
+        int before = hazards.size();
+        Draft right = draft(join.right());
+        if (hazards.size() > before) {
+            NormalRelation asking = PendingConditions.apply(left, (_, _) -> {});
+            NormalRelation demand = ifAny(asking.where(Terms.from(join.condition(), asking.columns())));
+            hazards.subList(before, hazards.size()).replaceAll(hazard -> given(demand, hazard));
+        }
+        if (join.condition().equals(Expression.TRUE)) {
+            return product(left, right);
+        }
+        var columns = new ArrayList<>(Relations.columns(join));
+        columns.subList(left.columns().size(), columns.size())
+                .replaceAll(value -> new Expression.Call(
+                        Function.CASE,
+                        List.of(join.condition(), value, new Expression.Constant(null, value.type())),
+                        value.type()));
+        return project(product(left, right), columns);
+    }
+
+    /** One row, or else none and then the relation has none. What only a later condition joins is not counted as a product. */
+    private NormalRelation ifAny(NormalRelation relation) {
+        var count = new Aggregation.Call(AggregateCall.Kind.COUNT, Terms.ONE, false, Type.BIGINT);
+        var all = new NormalRelation(Rows.UNIT, List.of());
+        for (Rows part : PendingConditions.joinedParts(relation)) {
+            NormalRelation total = sharedGroups.aggregate(view.name(), part, List.of(), List.of(count));
+            Term some = Terms.test(Function.GREATER, total.columns().getFirst(), Terms.ZERO);
+            all = Joins.product(all, total.where(some).with(List.of()));
+        }
+        return all;
+    }
+
+    /** As a condition, the failure keeps all other rows out of the join's index. */
+    private static Hazard given(NormalRelation demand, Hazard hazard) {
+        if (demand.rows().equals(Rows.UNIT)) {
+            return hazard;
+        }
+        var watched = new NormalRelation(hazard.rows(), List.of(hazard.failure()));
+        NormalRelation failing = Joins.product(watched.where(Terms.present(hazard.failure())), demand);
+        return new Hazard(failing.rows(), failing.columns().getFirst());
     }
 
     private Draft outerJoin(Relation.Join join) {
@@ -236,7 +285,11 @@ final class ViewNormalizer {
         List<Term> partition =
                 rank.partition().stream().map(key -> evaluate(key, input)).toList();
         return Draft.safe(Rankings.rank(
-                input.block(), rank.kind(), partition, order(rank.order(), input), sharedGroups::isStored));
+                input.block(),
+                rank.kind(),
+                partition,
+                TimeOrders.withoutTime(order(rank.order(), input)),
+                sharedGroups::isStored));
     }
 
     private Draft window(Relation.Window window) {
@@ -246,7 +299,10 @@ final class ViewNormalizer {
         List<Atom.Ranked.Call> calls = window.calls().stream()
                 .map(call -> new Atom.Ranked.Call(call, evaluate(call.argument(), input)))
                 .toList();
-        return Draft.safe(Rankings.window(input.block(), partition, order(window.order(), input), calls));
+        List<Atom.Ranked.Order> order = order(window.order(), input);
+        boolean measured = window.calls().stream().anyMatch(TimeOrders::measuresKey);
+        return Draft.safe(
+                Rankings.window(input.block(), partition, measured ? order : TimeOrders.withoutTime(order), calls));
     }
 
     private Draft sort(Relation.Sort sort) {
@@ -258,7 +314,11 @@ final class ViewNormalizer {
             return Draft.safe(GraphNormalizer.sealed(input.block()));
         }
         return Draft.safe(Rankings.slice(
-                input.block(), order(sort.order(), input), sort.offset(), sort.limit(), sharedGroups::isStored));
+                input.block(),
+                TimeOrders.withoutTime(order(sort.order(), input)),
+                sort.offset(),
+                sort.limit(),
+                sharedGroups::isStored));
     }
 
     private List<Atom.Ranked.Order> order(List<SortKey> keys, Draft input) {

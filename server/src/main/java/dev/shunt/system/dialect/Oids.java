@@ -18,10 +18,10 @@ public final class Oids {
                 + Math.floorMod(Partitioner.hash(key, key.length), Integer.MAX_VALUE - FIRST_OF_USERS);
     }
 
-    /** For a name as SQL writes it, or for the OID itself. */
-    static long ofWritten(String text) {
+    /** SQL that gives the OID for a name as SQL writes it, or for the OID itself. A bare name is left to the search path. */
+    static String ofWritten(String text) {
         if (text.matches("\\d{1,10}")) {
-            return Long.parseLong(text);
+            return text;
         }
         List<String> parts = Piece.parse(text).stream()
                 .flatMap(piece -> piece.name().stream())
@@ -29,7 +29,8 @@ public final class Oids {
         if (parts.isEmpty()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "invalid name syntax");
         }
-        String name = parts.getLast();
-        return of(parts.size() > 1 ? parts.getFirst() : name.startsWith("pg_") ? "pg_catalog" : "public", name);
+        return parts.size() > 1
+                ? Long.toString(of(parts.getFirst(), parts.getLast()))
+                : "regclass('" + parts.getLast().replace("'", "''") + "')";
     }
 }

@@ -57,9 +57,15 @@ final class OperandRewriter {
     private static final Set<String> BEFORE_A_SET =
             Set.of("in", "exists", "any", "all", "from", "join", "lateral", "as", "union", "intersect", "except");
 
-    /** The catalogs' vectors, also under the drivers' aliases. They are texts such as "1 2", since they print so. */
+    /**
+     * The catalogs' vectors, also under the drivers' aliases. They are texts such as "1 2", since they print so. An array
+     * can have such a name too, so what is written for them goes by the type.
+     */
+    private static final String VECTOR_NAME = "(\"?\\w+\"?\\s*\\.\\s*)*\"?(\\w+_)?ind(key|option)\"?";
+
+    private static final String VECTOR_CAST = "shunt_if_text(%1$s, %1$s, %1$s::%2$s[])";
     private static final Pattern VECTOR =
-            Pattern.compile("(?i)[\\s(]*(\"?\\w+\"?\\s*\\.\\s*)*\"?(\\w+_)?ind(key|option)\"?[\\s)]*");
+            Pattern.compile("(?i)[\\s(]*(" + VECTOR_NAME + "|shunt_if_text\\(([^,]+), \\5, \\5::\\w+\\[]\\))[\\s)]*");
 
     /** The functions to which it does not matter that a vector is subscripted from 0. */
     private static final Set<String> OF_ELEMENTS =
@@ -113,9 +119,10 @@ final class OperandRewriter {
     private void group(Piece.Group raw) {
         String name = written.isEmpty() ? "" : written.getLast().name().orElse("");
         boolean query = raw.isQuery();
-        if (!raw.round() && followsVector()) {
+        boolean subscript = !raw.round() && raw.pieces().stream().noneMatch(piece -> piece.is(":"));
+        if (subscript && followsVector()) {
             written.add(Functions.require("shunt_subscript", takeOperand(), Piece.join(rewrite(raw.pieces()))));
-        } else if (!raw.round() && name.equals("typname")) {
+        } else if (subscript && name.equals("typname")) {
             written.add(Functions.require("shunt_character", takeOperand(), Piece.join(rewrite(raw.pieces()))));
         } else if (!raw.round()) {
             written.add(new Piece.Group(false, rewrite(raw.pieces())));
@@ -226,6 +233,7 @@ final class OperandRewriter {
         if (array && followsVector()) {
             // It is still subscripted from 0, as no other array is.
             rest.remove();
+            written.add(new Piece.Done(VECTOR_CAST.formatted(takeOperand(), TYPES.getOrDefault(type, type))));
         } else if (array && OID_TYPES.contains(type)) {
             written.add(new Piece.Done(":: bigint"));
         } else if (type.equals("regclass") && !isLiteral() && isCastToOid()) {
@@ -238,7 +246,7 @@ final class OperandRewriter {
                 && written.getLast() instanceof Piece.Token(TokenKind kind, String name, var _)
                 && kind == TokenKind.STRING) {
             drop(1);
-            written.add(new Piece.Done(Long.toString(Oids.ofWritten(name))));
+            written.add(new Piece.Done(Oids.ofWritten(name)));
         } else {
             written.add(Functions.require(type, takeOperand()));
         }

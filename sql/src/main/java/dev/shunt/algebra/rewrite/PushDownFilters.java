@@ -119,7 +119,12 @@ public final class PushDownFilters {
 
     private static Relation intoJoin(Join join, List<Expression> predicates) {
         int leftWidth = join.left().types().size();
-        JoinKind kind = narrowedKind(join.kind(), predicates, leftWidth);
+        if (join.isOnDemand() && !join.condition().equals(Expression.TRUE)) {
+            // The condition stays whole, as it keeps the aggregate from being computed.
+            Relation left = push(join.left(), takeSafe(predicates, column -> column < leftWidth));
+            return new Join(join.kind(), left, apply(join.right()), join.condition());
+        }
+        JoinKind kind = join.isOnDemand() ? JoinKind.INNER : narrowedKind(join.kind(), predicates, leftWidth);
         if (kind == JoinKind.INNER) {
             var inner = new Join(kind, join.left(), join.right(), join.condition());
             return new InnerJoinGroup(inner, takeAll(predicates)).rebuild();

@@ -29,8 +29,8 @@ public final class FunctionNames {
     /** These depend on chance, the connection or the server. */
     static final Set<String> VARYING = words("""
             random setseed gen_random_uuid nextval currval lastval setval timeofday current_time current_user
-            current_role session_user user current_catalog current_database current_schema current_setting version
-            pg_backend_pid pg_sleep txid_current
+            current_role session_user user current_catalog current_database current_schema current_schemas current_setting version
+            pg_backend_pid pg_sleep txid_current regclass
             """);
 
     static final Set<String> UNSUPPORTED_AGGREGATES = words("""

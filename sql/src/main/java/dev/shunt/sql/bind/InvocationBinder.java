@@ -58,12 +58,17 @@ final class InvocationBinder {
             return clock(call);
         }
         if (FunctionNames.VARYING.contains(name)) {
-            Optional<Expr> ofSession = SessionFunctions.meaning(call, binding);
+            Optional<Expression> ofSession = SessionFunctions.bind(call, binding, terms);
             if (ofSession.isPresent()) {
-                return terms.bind(ofSession.get());
+                return ofSession.get();
             }
             binding.refuseInDefinition(call.offset(), name + "()");
             throw SourceError.unsupported(call.offset(), name + "()");
+        }
+        if (name.equals("shunt_if_text") && call.arguments().size() == 3 && !binding.isDefinition()) {
+            // The catalogs' dialect is rewritten without types, and so leaves this choice to the binder.
+            Type type = terms.bind(call.arguments().getFirst()).type();
+            return terms.bind(call.arguments().get(type.kind().textual() ? 1 : 2));
         }
         if (name.equals("substring")
                 && call.arguments().size() == 3

@@ -14,6 +14,7 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.decorrelate.Subquery;
@@ -32,11 +33,20 @@ import java.util.stream.Stream;
 
 /** Stacks the operators of one {@link SelectScope}. Every expression passed in is over that block's columns. */
 public final class Pipeline {
+    /** A subquery that is guarded by another's value reads the rows twice, so each one doubles the plan. */
+    private static final int MOST_CHAINED_GUARDS = 4;
+
+    /** A subquery's value, in the rows that pass some conditions. */
+    private record Guarded(Deferred value, List<Expression> conditions, Expression result) {}
+
     private final SelectScope block;
     private final int firstColumn;
 
     /** Values that the rows hold already, and where. */
     private final Map<Expression, Expression> computed = new HashMap<>();
+
+    private final List<Guarded> guarded = new ArrayList<>();
+    private int chainedGuards;
 
     private RelationBuilder rows;
 
@@ -97,16 +107,18 @@ public final class Pipeline {
         List<Deferred> flags = deferred(Deferred.MissingKeys.class::isInstance);
         Relation input = relation();
         Map<Expression, Expression> known = Map.copyOf(computed);
+        guarded.clear();
         var parts = new ArrayList<Relation>();
         for (List<Expression> set : sets) {
             groupKeys =
                     set.stream().map(key -> resolvedKeys.get(keys.indexOf(key))).toList();
             List<AggregateCall> calls = aggregates.stream()
-                    .map(value -> ((Deferred.Aggregate) value).call().rewrite(this::resolve))
+                    .map(value -> resolve(((Deferred.Aggregate) value).call()))
                     .toList();
             var grouped = new Relation.Aggregate(relation(), groupKeys, calls);
             parts.add(set.equals(keys) && flags.isEmpty() ? grouped : withAllKeys(grouped, keys, set, flags));
             rows = block.binding().buildOn(input);
+            guarded.clear();
             computed.clear();
             computed.putAll(known);
         }
@@ -203,6 +215,20 @@ public final class Pipeline {
 
     /** Restates an expression over {@link #relation}, which first grows whatever columns that takes. */
     Expression resolve(Expression expression) {
+        return resolve(expression, List.of());
+    }
+
+    private AggregateCall resolve(AggregateCall call) {
+        if (call.filter().equals(Expression.TRUE) || !hasFailingSubquery(call.argument())) {
+            return call.rewrite(this::resolve);
+        }
+        Expression filter = resolve(call.filter());
+        return new AggregateCall(
+                call.kind(), resolve(call.argument(), List.of(filter)), call.distinct(), filter, call.type());
+    }
+
+    /** {@code conditions} hold wherever the expression is evaluated. */
+    private Expression resolve(Expression expression, List<Expression> conditions) {
         // A constant may be a group's key too, but a call may need it as a constant, such as the name of a zone.
         Expression known = computed.isEmpty() || expression instanceof Constant ? null : computed.get(expression);
         if (known != null) {
@@ -210,9 +236,48 @@ public final class Pipeline {
         }
         return switch (expression) {
             case Expression.Constant _, Parameter _ -> expression;
-            case Call call -> new Call(call.function(), resolve(call.arguments()), call.type());
+            case Call call -> new Call(call.function(), resolveArguments(call, conditions), call.type());
             case Column column ->
-                block.deferred(column).map(this::compute).orElseGet(() -> Expressions.shift(column, -firstColumn));
+                block.deferred(column)
+                        .map(value -> compute(value, conditions))
+                        .orElseGet(() -> Expressions.shift(column, -firstColumn));
+        };
+    }
+
+    private List<Expression> resolveArguments(Call call, List<Expression> conditions) {
+        var arguments = new ArrayList<Expression>();
+        for (Expression argument : call.arguments()) {
+            boolean guards = Branches.areIn(call) && hasFailingSubquery(argument);
+            arguments.add(resolve(
+                    argument, guards ? Lists.concatenate(conditions, Branches.reaching(call, arguments)) : conditions));
+        }
+        return List.copyOf(arguments);
+    }
+
+    private Expression compute(Deferred value, List<Expression> conditions) {
+        if (conditions.isEmpty() || !(value instanceof Deferred.Nested nested) || !canFail(nested)) {
+            return compute(value);
+        }
+        for (Guarded known : guarded) {
+            if (known.value.equals(value) && conditions.containsAll(known.conditions)) {
+                return known.result;
+            }
+        }
+        var used = new ArrayList<>(conditions);
+        if (used.stream().anyMatch(rows::readsAddedColumn) && ++chainedGuards > MOST_CHAINED_GUARDS) {
+            used.removeIf(rows::readsAddedColumn);
+        }
+        Expression result = valueOf(nested, used);
+        guarded.add(new Guarded(value, used, result));
+        return result;
+    }
+
+    private Expression valueOf(Deferred.Nested nested, List<Expression> conditions) {
+        Subquery subquery = subquery(nested, conditions);
+        return switch (nested) {
+            case Deferred.Scalar _ -> subquery.scalar();
+            case Deferred.Exists _ -> subquery.exists();
+            case Deferred.Any any -> subquery.any(any.test());
         };
     }
 
@@ -241,10 +306,8 @@ public final class Pipeline {
                         rank.kind(),
                         resolve(rank.partition()),
                         rank.lacksOrder() ? inheritedOrder : resolveOrder(rank.order()));
-            case Deferred.Total total -> rows.addTotal(total.call().rewrite(this::resolve), resolve(total.partition()));
-            case Deferred.Scalar scalar -> subquery(scalar).scalar();
-            case Deferred.Exists exists -> subquery(exists).exists();
-            case Deferred.Any any -> subquery(any).any(any.test());
+            case Deferred.Total total -> rows.addTotal(resolve(total.call()), resolve(total.partition()));
+            case Deferred.Nested nested -> valueOf(nested, List.of());
         };
         computed.put(block.columnOf(value), result);
         return result;
@@ -289,19 +352,33 @@ public final class Pipeline {
         if (condition instanceof Call call && call.function() == Function.NOT && !computed.containsKey(condition)) {
             keepIf(call.arguments().getFirst(), !wanted);
         } else if (value.isPresent() && value.get() instanceof Deferred.Exists exists) {
-            subquery(exists).keepExists(wanted);
+            subquery(exists, List.of()).keepExists(wanted);
         } else if (value.isPresent() && value.get() instanceof Deferred.Any any) {
-            subquery(any).keepAny(any.test(), wanted);
+            subquery(any, List.of()).keepAny(any.test(), wanted);
         } else {
             Expression resolved = resolve(condition);
             rows.keep(List.of(wanted ? resolved : Expressions.not(resolved)));
         }
     }
 
-    private Subquery subquery(Deferred.Nested nested) {
+    private Subquery subquery(Deferred.Nested nested, List<Expression> conditions) {
         var meanings = new LinkedHashMap<>(nested.meanings());
-        meanings.replaceAll((_, value) -> resolve(value));
-        return new Subquery(rows, nested.query(), meanings);
+        meanings.replaceAll((_, value) -> resolve(value, conditions));
+        return new Subquery(rows, nested.query(), meanings, Expressions.and(conditions));
+    }
+
+    private boolean hasFailingSubquery(Expression expression) {
+        return Relations.leaves(expression)
+                .flatMap(leaf -> block.deferred(leaf).stream())
+                .anyMatch(value -> value instanceof Deferred.Nested nested && canFail(nested));
+    }
+
+    /** Apart from giving more than one row, which fails only where its value is used. */
+    private boolean canFail(Deferred.Nested nested) {
+        return rows.guardsSubqueries()
+                && (Relations.canFail(nested.query())
+                        || (nested instanceof Deferred.Any any && Facts.canFail(any.test()))
+                        || nested.inputs().stream().anyMatch(Facts::canFail));
     }
 
     private boolean hasSubquery(Expression expression) {

@@ -1,45 +1,99 @@
 package dev.shunt.sql.bind;
 
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.TypeName;
+import dev.shunt.value.Lists;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** {@code current_user} and its kin. Those that can vary read the connection's settings, so a prepared statement follows them. */
 final class SessionFunctions {
     private static final String SETTINGS = "shunt.settings";
+    private static final String SYSTEM = "pg_catalog";
 
     private SessionFunctions() {}
 
-    /** What the call stands for. Empty if it is none of these, or if there is no connection to ask, as in a definition. */
-    static Optional<Expr> meaning(Expr.Invocation call, Binding binding) {
+    /** Empty if the call is none of these, or if there is no connection to ask, as in a definition. */
+    static Optional<Expression> bind(Expr.Invocation call, Binding binding, TermBinder terms) {
         if (binding.isDefinition() || binding.schema().fields(SETTINGS).isEmpty()) {
             return Optional.empty();
         }
         int offset = call.offset();
-        if (call.name().equals("current_setting")
-                && call.arguments().size() == 1
-                && call.arguments().getFirst() instanceof Expr.Text name) {
-            binding.schema().requireSetting(name.value());
-        }
         return Optional.ofNullable(
                 switch (call.name() + "/" + call.arguments().size()) {
-                    case "current_database/0", "current_catalog/0" -> text(offset, "shunt");
+                    case "current_database/0", "current_catalog/0" -> new Constant("shunt", Type.TEXT);
                     case "current_schema/0" ->
-                        binding.schema()
-                                .currentSchema()
-                                .map(name -> text(offset, name))
-                                .orElseGet(() -> asText(new Expr.Null(offset)));
+                        new Constant(
+                                binding.schema().currentSchemas().stream()
+                                        .findFirst()
+                                        .orElse(null),
+                                Type.TEXT);
+                    case "current_schemas/1" -> schemas(call, binding, terms);
+                    case "regclass/1" ->
+                        call.arguments().getFirst() instanceof Expr.Text name
+                                ? new Constant(binding.schema().oidOf(name.value()), Type.INT)
+                                : null;
                     case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
-                        setting(offset, text(offset, "session_authorization"));
-                    case "version/0" -> setting(offset, text(offset, "version"));
-                    case "current_setting/1", "current_setting/2" ->
-                        setting(offset, call.arguments().getFirst());
+                        terms.bind(setting(offset, text(offset, "session_authorization")));
+                    case "version/0" -> terms.bind(setting(offset, text(offset, "version")));
+                    case "current_setting/1", "current_setting/2" -> currentSetting(call, binding, terms);
                     default -> null;
                 });
+    }
+
+    private static Expression schemas(Expr.Invocation call, Binding binding, TermBinder terms) {
+        List<String> named = binding.schema().currentSchemas();
+        List<String> all = named.contains(SYSTEM) ? named : Lists.concatenate(List.of(SYSTEM), named);
+        Expression implicit = flag(call.arguments().getFirst(), binding, terms);
+        Typing typing = binding.typing();
+        Expression with = array(all, typing);
+        return typing.call(
+                Function.CASE,
+                implicit,
+                with,
+                Expressions.not(implicit),
+                array(named, typing),
+                new Constant(null, with.type()));
+    }
+
+    private static Expression array(List<String> texts, Typing typing) {
+        String literal = texts.stream()
+                .map(text -> '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                .collect(Collectors.joining(",", "{", "}"));
+        return typing.cast(
+                new Constant(literal, Type.UNKNOWN),
+                Type.of(Type.Kind.TEXT.array().orElseThrow()));
+    }
+
+    private static Expression currentSetting(Expr.Invocation call, Binding binding, TermBinder terms) {
+        int offset = call.offset();
+        Expr name = call.arguments().getFirst();
+        Expression value = terms.bind(setting(offset, name));
+        if (call.arguments().size() == 1 && name instanceof Expr.Text literal) {
+            binding.schema().requireSetting(literal.value());
+            return value;
+        }
+        Expression mayLack = call.arguments().size() == 1
+                ? Expression.FALSE
+                : flag(call.arguments().getLast(), binding, terms);
+        Expression failure = new Call(Function.UNKNOWN_SETTING, List.of(terms.bind(asText(name))), Type.TEXT);
+        return new Call(
+                Function.COALESCE, List.of(value, Aggregator.when(Expressions.not(mayLack), failure)), Type.TEXT);
+    }
+
+    private static Expression flag(Expr argument, Binding binding, TermBinder terms) {
+        return binding.converted(argument.offset(), terms.bind(argument), Type.BOOLEAN);
     }
 
     private static Expr text(int offset, String value) {

@@ -9,6 +9,6 @@ public enum Subqueries {
     GUARDED,
     /** They may be computed, and fail, for rows that nothing uses. */
     UNGUARDED,
-    /** And their ORDER BY counts only for their own LIMIT. */
+    /** And their ORDER BY counts only for their own LIMIT. No view is run so; it shows whether only the order needs the time. */
     UNORDERED
 }

@@ -6,20 +6,38 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The outer references of one subquery, and their values as expressions over the enclosing rows. */
-record Correlation(List<Parameter> references, List<Expression> values, Relation enclosing, boolean guardsSubqueries) {
+/**
+ * The outer references of one subquery, and their values as expressions over the enclosing rows.
+ *
+ * @param guardsFailures whether all that can fail is kept from the rows that no outer value asks for. PostgreSQL does so
+ *     where it computes a value for each row, and need not where it makes a join of the subquery
+ */
+record Correlation(
+        List<Parameter> references,
+        List<Expression> values,
+        Relation enclosing,
+        boolean guardsSubqueries,
+        boolean guardsFailures) {
     static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
                 .toList();
         List<Expression> values = references.stream().map(meanings::get).toList();
-        return new Correlation(references, values, enclosing.enoughFor(values), enclosing.guardsSubqueries());
+        return new Correlation(references, values, enclosing.enoughFor(values), enclosing.guardsSubqueries(), false);
+    }
+
+    /** For a value that only the enclosing rows which pass a condition use. */
+    Correlation ofValue(Expression needed, RelationBuilder rows) {
+        Relation asking = rows.enoughFor(Lists.concatenate(values, List.of(needed)));
+        return new Correlation(
+                references, values, Relations.filter(asking, List.of(needed)), guardsSubqueries, guardsSubqueries);
     }
 
     boolean isUsedBy(Relation relation) {

@@ -5,7 +5,6 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,11 +84,7 @@ public final class LateralInputs {
 
     /** One that can fail stays behind the join, unless it may be all that averts a product. */
     private static boolean mayComeFirst(Expression condition, Relation input) {
-        boolean joins = condition instanceof Expression.Call call
-                && call.function() == Function.EQUAL
-                && call.arguments().stream()
-                        .noneMatch(side -> Expressions.columns(side).isEmpty());
-        return joins || !Relations.canFailOver(input, condition);
+        return Relations.equatesColumns(condition) || !Relations.canFailOver(input, condition);
     }
 
     private static Relation replaced(Relation within, Relation old, Relation replacement) {
@@ -115,7 +110,7 @@ public final class LateralInputs {
         return Relations.canFailOver(expand.input(), expand.count());
     }
 
-    private static boolean isMark(Relation relation) {
+    static boolean isMark(Relation relation) {
         return relation instanceof Relation.Filter filter && filter.condition().equals(Expression.TRUE);
     }
 
@@ -131,7 +126,7 @@ public final class LateralInputs {
     }
 
     /** The operator itself, if its inputs are the same objects. */
-    private static Relation over(Relation operator, Relation... inputs) {
+    static Relation over(Relation operator, Relation... inputs) {
         for (int i = 0; i < inputs.length; i++) {
             if (inputs[i] != operator.inputs().get(i)) {
                 return operator.with(List.of(inputs), UnaryOperator.identity());

@@ -103,6 +103,14 @@ final class Lifter {
         for (Expression conjunct : Expressions.conjuncts(input.overRows(condition))) {
             (correlation.isUsedBy(conjunct) || needsDomain(conjunct) ? lifted : local).add(conjunct);
         }
+        if (hasKey(lifted)) {
+            // What may be a join's key stays, or the rows below could be a product.
+            List<Expression> failing = local.stream()
+                    .filter(conjunct -> failsUnasked(input, conjunct) && !Relations.equatesColumns(conjunct))
+                    .toList();
+            local.removeAll(failing);
+            lifted.addAll(failing);
+        }
         return new Lifted(Relations.filter(input.rows(), local), input.columns(), lifted);
     }
 
@@ -231,10 +239,12 @@ final class Lifter {
         Lifted lifted = lift(input);
         Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
         if (keyed.isPresent()
-                && lifted.conditions().stream().noneMatch(this::needsDomain)
+                && lifted.conditions().stream().noneMatch(each -> needsDomain(each) || !correlation.isUsedBy(each))
                 && operator.expressions().stream()
                         .map(lifted::overRows)
-                        .noneMatch(own -> correlation.isUsedBy(own) || needsDomain(own))) {
+                        .noneMatch(own -> correlation.isUsedBy(own)
+                                || needsDomain(own)
+                                || (hasKey(lifted.conditions()) && failsUnasked(lifted, own)))) {
             return new Partitioned(lifted, keyed.get(), lifted::overRows);
         }
         int count = width(input);
@@ -248,6 +258,18 @@ final class Lifter {
     /** What can fail with "more than one row" must meet only the rows that some outer value asks for. */
     private boolean needsDomain(Expression expression) {
         return correlation.guardsSubqueries() && takesOneRow(expression);
+    }
+
+    private boolean failsUnasked(Lifted input, Expression expression) {
+        return correlation.guardsFailures() && Relations.canFailOver(input.rows(), expression);
+    }
+
+    /** Without one, the join with the domain would be a product. */
+    private boolean hasKey(List<Expression> conditions) {
+        return conditions.stream()
+                .filter(correlation::isUsedBy)
+                .flatMap(condition -> Keyed.of(List.of(condition), correlation).stream())
+                .anyMatch(keyed -> !keyed.keys().isEmpty());
     }
 
     private static boolean takesOneRow(Expression expression) {

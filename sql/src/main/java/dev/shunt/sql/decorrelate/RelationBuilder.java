@@ -27,7 +27,7 @@ public final class RelationBuilder {
         replace(start);
     }
 
-    boolean guardsSubqueries() {
+    public boolean guardsSubqueries() {
         return guardsSubqueries;
     }
 
@@ -43,9 +43,12 @@ public final class RelationBuilder {
         replace(Relations.filter(current, conditions));
     }
 
-    /** As {@link #keep}, and the LATERAL subqueries so far are computed only for rows that pass. */
+    /** As {@link #keep}, and the LATERAL subqueries and joins so far are computed only for rows that pass. */
     public void keepEarly(List<Expression> conditions) {
-        replace(Relations.filter(guardsSubqueries ? LateralInputs.narrowed(current, conditions) : current, conditions));
+        Relation narrowed = guardsSubqueries
+                ? TimeGuards.addedTo(LateralInputs.narrowed(current, conditions), conditions)
+                : current;
+        replace(Relations.filter(narrowed, conditions));
     }
 
     public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {
@@ -92,9 +95,10 @@ public final class RelationBuilder {
 
     /** These rows for a second reader. Leaving out the added columns keeps the plan from doubling with each one. */
     Relation enoughFor(List<Expression> expressions) {
-        int available = Relations.width(narrow);
-        return expressions.stream().allMatch(value -> Expressions.columns(value).length() <= available)
-                ? narrow
-                : current;
+        return expressions.stream().anyMatch(this::readsAddedColumn) ? current : narrow;
+    }
+
+    public boolean readsAddedColumn(Expression expression) {
+        return Expressions.columns(expression).length() > Relations.width(narrow);
     }
 }

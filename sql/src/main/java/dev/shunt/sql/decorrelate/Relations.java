@@ -6,8 +6,10 @@ import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +64,13 @@ public final class Relations {
                 || Expressions.columns(expression).stream().anyMatch(column -> canFailIn(relation, column));
     }
 
+    /** Whether anything that the relation computes can fail. */
+    public static boolean canFail(Relation root) {
+        return operators(root).stream()
+                .flatMap(relation -> relation.expressions().stream())
+                .anyMatch(Facts::canFail);
+    }
+
     private static boolean canFailIn(Relation relation, int column) {
         return switch (relation) {
             case Relation.Project project ->
@@ -78,6 +87,14 @@ public final class Relations {
         };
     }
 
+    /** Whether it is an equality with columns on both sides, which may be all that averts a product. */
+    public static boolean equatesColumns(Expression condition) {
+        return condition instanceof Expression.Call call
+                && call.function() == Function.EQUAL
+                && call.arguments().stream()
+                        .noneMatch(side -> Expressions.columns(side).isEmpty());
+    }
+
     public static Stream<Expression> leaves(Expression expression) {
         return expression instanceof Expression.Call call
                 ? call.arguments().stream().flatMap(Relations::leaves)
@@ -87,21 +104,29 @@ public final class Relations {
     /** Outer references included. */
     public static Set<Parameter> parameters(Relation root) {
         var parameters = new LinkedHashSet<Parameter>();
-        // A WITH query that is read twice is one object, and walking it twice would compound along a chain of them.
+        for (Relation relation : operators(root)) {
+            relation.expressions().stream().flatMap(Relations::leaves).forEach(leaf -> {
+                if (leaf instanceof Parameter parameter) {
+                    parameters.add(parameter);
+                }
+            });
+        }
+        return parameters;
+    }
+
+    /** A WITH query that is read twice is one object, and walking it twice would compound along a chain of them. */
+    private static List<Relation> operators(Relation root) {
+        var operators = new ArrayList<Relation>();
         Set<Relation> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         var pending = new ArrayDeque<>(List.of(root));
         while (!pending.isEmpty()) {
             Relation relation = pending.pop();
             if (seen.add(relation)) {
                 pending.addAll(relation.inputs());
-                relation.expressions().stream().flatMap(Relations::leaves).forEach(leaf -> {
-                    if (leaf instanceof Parameter parameter) {
-                        parameters.add(parameter);
-                    }
-                });
+                operators.add(relation);
             }
         }
-        return parameters;
+        return operators;
     }
 
     public static Stream<Expression> operands(AggregateCall call) {

@@ -27,12 +27,20 @@ public final class Subquery {
     private final RelationBuilder enclosing;
     private final Relation query;
     private final Map<Parameter, Expression> meanings;
+    private final Expression needed;
 
     /** {@code meanings} gives each outer reference as an expression over the enclosing rows. */
     public Subquery(RelationBuilder enclosing, Relation query, Map<Parameter, Expression> meanings) {
+        this(enclosing, query, meanings, Expression.TRUE);
+    }
+
+    /** For a value that is right only in the enclosing rows that pass {@code needed}, and that fails for no others. */
+    public Subquery(RelationBuilder enclosing, Relation query, Map<Parameter, Expression> meanings, Expression needed) {
         this.enclosing = enclosing;
         this.query = query;
         this.meanings = meanings;
+        // It is tested for every row here, and still fails where it is written.
+        this.needed = Relations.canFailOver(enclosing.relation(), needed) ? Expressions.unlessItFails(needed) : needed;
     }
 
     public Expression scalar() {
@@ -160,12 +168,34 @@ public final class Subquery {
         Correlation correlation = Correlation.of(aggregate, meanings, enclosing);
         int width = enclosing.width();
         if (correlation.references().isEmpty()) {
-            enclosing.addColumns(JoinKind.INNER, aggregate, Expression.TRUE);
+            boolean onDemand = enclosing.guardsSubqueries()
+                    && Relations.canFail(aggregate)
+                    && Relations.parameters(aggregate).stream().allMatch(parameter -> parameter.index() >= 0);
+            enclosing.addColumns(
+                    onDemand ? JoinKind.LEFT : JoinKind.INNER, aggregate, onDemand ? needed : Expression.TRUE);
             return Relations.shift(Relations.columns(aggregate), width);
         }
-        Lifted groups = new Lifter(correlation).groups(aggregate);
-        enclosing.addColumns(JoinKind.LEFT, groups.rows(), overEnclosingRow(groups.conditionAfter(width)));
+        Lifted groups = new Lifter(correlation.ofValue(needed, enclosing)).groups(aggregate);
+        List<Expression> conditions = Expressions.conjuncts(groups.conditionAfter(width));
+        enclosing.addColumns(
+                JoinKind.LEFT,
+                groups.rows(),
+                Expressions.and(conditions.stream().map(this::whereNeeded).toList()));
         return Lifter.countingZero(aggregate.calls(), Relations.shift(groups.columns(), width));
+    }
+
+    /** Restates a join's condition over the enclosing row. A key stays an equality, whose outer side alone is guarded. */
+    private Expression whereNeeded(Expression condition) {
+        if (condition instanceof Call key && !Expressions.columns(key).isEmpty()) {
+            return new Call(
+                    key.function(),
+                    key.arguments().stream().map(this::whereNeeded).toList(),
+                    key.type());
+        }
+        Expression value = overEnclosingRow(condition);
+        return Expressions.columns(condition).isEmpty() && Relations.canFailOver(enclosing.relation(), value)
+                ? TypedCalls.onlyIf(needed, value)
+                : value;
     }
 
     private List<Expression> over(List<Expression> columns, List<Expression> expressions) {

@@ -6,23 +6,30 @@ import dev.shunt.sql.scan.TokenScanner;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.regex.Matcher;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** Writes "renamed from" comments into a graph's files. */
 public final class RenamingComments {
+    /** A comment that has done its work. It renames nothing, but shows that files which still have the first form are not new. */
+    private static final String DONE = "once named";
+
+    private static final Pattern DONE_COMMENT = Pattern.compile("\\h*/\\* " + DONE + " \"((?:[^\"]|\"\")*+)\" \\*/");
+
     private RenamingComments() {}
 
-    /** The files must parse, but need not make a valid graph. */
+    /** With those that are marked as done. The files must parse, but need not make a valid graph. */
     public static List<Renaming> in(List<SourceFile> files) {
-        return files.stream()
-                .flatMap(file -> DefinitionParser.parse(file.text()).stream())
-                .flatMap(definition ->
-                        definition instanceof Definition.Table table ? of(table).stream() : Stream.empty())
-                .toList();
+        var renamings = new ArrayList<Renaming>();
+        for (SourceFile file : files) {
+            subjects(file.text()).forEach(subject -> renamings.addAll(subject.renamings()));
+        }
+        return renamings;
     }
 
     public static List<Renaming> of(Definition.Table table) {
@@ -37,7 +44,7 @@ public final class RenamingComments {
         return renamings;
     }
 
-    /** They take the place of all such comments that the files have, which speak of an earlier change. */
+    /** The comments that the files have speak of an earlier change, and are marked as done. */
     public static List<SourceFile> write(List<SourceFile> files, List<Renaming> renamings) {
         return files.stream()
                 .map(file -> new SourceFile(file.path(), write(file.text(), renamings)))
@@ -45,37 +52,65 @@ public final class RenamingComments {
     }
 
     private static String write(String text, List<Renaming> renamings) {
-        var commentByOffset = new TreeMap<Integer, String>();
-        for (Definition definition : DefinitionParser.parse(text)) {
-            if (definition instanceof Definition.Table table) {
-                commentByOffset.put(table.name().offset(), "");
-                table.columns()
-                        .forEach(column -> commentByOffset.put(column.name().offset(), ""));
-                renamings.stream()
-                        .filter(renaming -> table.name().text().equals(renaming.table()))
-                        .forEach(renaming ->
-                                commentByOffset.put(subject(table, renaming).offset(), comment(renaming)));
-            }
-        }
         var written = new StringBuilder(text);
-        commentByOffset.reversed().forEach((offset, comment) -> {
-            var name = new TokenScanner(text, offset, text.length());
-            name.advance();
-            Matcher older = DefinitionParser.RENAMED.matcher(text).region(name.end(), text.length());
-            written.replace(name.end(), older.lookingAt() ? older.end() : name.end(), comment);
-        });
+        for (Subject subject : subjects(text).reversed()) {
+            var comments = new StringBuilder();
+            renamings.stream()
+                    .filter(renaming -> renaming.table().equals(subject.table)
+                            && renaming.column().equals(subject.column))
+                    .forEach(renaming -> comments.append(comment("renamed from", renaming.formerName())));
+            subject.formerNames.forEach(name -> comments.append(comment(DONE, name)));
+            written.replace(subject.start, subject.end, comments.toString());
+        }
         return written.toString();
     }
 
-    private static String comment(Renaming renaming) {
-        return " /* renamed from \"%s\" */".formatted(renaming.formerName().replace("\"", "\"\""));
+    private static String comment(String words, String name) {
+        return " /* %s \"%s\" */".formatted(words, name.replace("\"", "\"\""));
     }
 
-    private static Name subject(Definition.Table table, Renaming renaming) {
-        return table.columns().stream()
-                .map(Definition.Column::name)
-                .filter(name -> renaming.column().filter(name.text()::equals).isPresent())
-                .findFirst()
-                .orElse(table.name());
+    /** A table or a column, with the part of the text after its name that holds its comments. */
+    private record Subject(String table, Optional<String> column, Set<String> formerNames, int start, int end) {
+        static Subject of(String text, String table, Optional<String> column, Name name, Optional<String> formerName) {
+            var scanner = new TokenScanner(text, name.offset(), text.length());
+            scanner.advance();
+            int start = scanner.end();
+            for (scanner.advance(); column.isEmpty() && text.startsWith(".", scanner.start()); scanner.advance()) {
+                scanner.advance();
+                start = scanner.end();
+            }
+            Matcher renamed = DefinitionParser.RENAMED.matcher(text).region(start, text.length());
+            int end = renamed.lookingAt() ? renamed.end() : start;
+            var formerNames = new LinkedHashSet<>(formerName.stream().toList());
+            for (Matcher done = DONE_COMMENT.matcher(text);
+                    done.region(end, text.length()).lookingAt();
+                    end = done.end()) {
+                formerNames.add(done.group(1).replace("\"\"", "\""));
+            }
+            return new Subject(table, column, formerNames, start, end);
+        }
+
+        List<Renaming> renamings() {
+            return formerNames.stream()
+                    .map(former -> new Renaming(table, column, former))
+                    .toList();
+        }
+    }
+
+    /** In the order of the text. */
+    private static List<Subject> subjects(String text) {
+        var subjects = new ArrayList<Subject>();
+        for (Definition definition : DefinitionParser.parse(text)) {
+            if (definition instanceof Definition.Table table) {
+                String name = table.name().text();
+                subjects.add(Subject.of(text, name, Optional.empty(), table.name(), table.formerName()));
+                for (Definition.Column column : table.columns()) {
+                    subjects.add(Subject.of(
+                            text, name, Optional.of(column.name().text()), column.name(), column.formerName()));
+                }
+            }
+        }
+        subjects.sort(Comparator.comparingInt(Subject::start));
+        return subjects;
     }
 }
