@@ -11,4 +11,15 @@ and so on without end. Once backfills [saved their ranges](bug-backfill-starts-a
 
 **Cost.** A migration reserves two and a half times as much disk against writers. One whose rows compress well may be refused on a nearly full disk where it would have fitted.
 
-**Still open.** A backfill that meets a full disk all the same is retried without end, where it should roll back once and say why.
+## If the disk fills all the same
+An estimate can be wrong, and somebody else can take the room. Such a backfill was retried without end, and each try stopped every view.
+
+**Fix.** `FullDisks` rolls the migration back, and says why, once two generations have ended for lack of room, or a node has under 64 MB
+free and has saved more than that for it. Of several, the largest goes first. A disk that is full without the migration is waited for, as before, unless
+the migration has to spill to it. A spill leaves the last 32 MB to the log, so that the node does not exit.
+
+**Test.** `FullDiskTest`.
+
+**Cost.** A migration that would have ended within a disk's last 64 MB may be rolled back.
+
+**Still open.** The way back from a rebuild cannot be rolled back in turn, and is retried until there is room.

@@ -148,6 +148,19 @@ class AdmissionIT {
         assertThat(done.tables()).allMatch(table -> table.changeClass() == ChangeClass.METADATA);
     }
 
+    /** Of some 580 rows that pass the filter, 100 have one key, and so give most of the pairs. */
+    @Test
+    void countsThePairsOfARareKey() {
+        String side =
+                "(SELECT id, CASE WHEN id / 100 = 77 THEN -1 ELSE kind END AS k FROM events WHERE id / 100 = 77 OR id % 41 = 0)";
+        String view =
+                "CREATE MATERIALIZED VIEW pairs AS SELECT a.id %% 9973 AS one, b.id %% 9973 AS other, count(*) FROM %s a JOIN %<s b USING (k) GROUP BY 1, 2;";
+
+        MigrationReport done = cluster.apply(TABLE + view.formatted(side), "--max-disk", "1GB");
+
+        assertThat(done.estimate().rowsWritten()).isBetween(5_500L, 22_000L);
+    }
+
     private static Result refuse(String graph, String... flags) {
         MigrationApi.History before = history();
         var arguments = new ArrayList<>(List.of("apply", cluster.graph(graph).toString(), "--yes"));

@@ -14,6 +14,7 @@ import dev.shunt.engine.guard.Trail;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.replica.Followers;
@@ -59,6 +60,10 @@ public interface ToWorker {
     Endpoint<AwaitCheckpoint, Saved> SAVED = new Endpoint<>("saved", AwaitCheckpoint.class, Saved.class);
     Endpoint<Discard, Void> DISCARD = new Endpoint<>("discard", Discard.class, Void.class);
     Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
+
+    /** Counts in the same shards as {@link #SAMPLE}. */
+    @Since(2)
+    Endpoint<KeyScan, KeysCounted> COUNT_KEYS = new Endpoint<>("count-keys", KeyScan.class, KeysCounted.class);
 
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
     /** Gives for each key whether it has a row. */
@@ -173,6 +178,9 @@ public interface ToWorker {
     record TakeSamples(List<StoreId> stores, Depth depth) {}
 
     record Samples(Map<ShardId, Map<StoreId, List<EntryRun>>> shards) {}
+
+    /** {@code histogram} is an encoded {@code KeyHistogram} of all these shards together. */
+    record KeysCounted(SortedSet<ShardId> shards, byte[] histogram) {}
 
     record CutCheckpoint(
             Fence fence,

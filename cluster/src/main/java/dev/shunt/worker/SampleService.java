@@ -1,8 +1,9 @@
 package dev.shunt.worker;
 
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.KeyHistogram;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampleAllowance;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
@@ -16,8 +17,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
-/** Samples stores for the coordinator's estimates. Any recent state will do, so it pins none. */
+/** Samples stores, and counts their keys, for the coordinator's estimates. Any recent state will do, so it pins none. */
 final class SampleService {
     private final EpochStates epochs;
     private final Executor threads;
@@ -29,6 +31,42 @@ final class SampleService {
 
     void serve(Transport transport) {
         transport.serve(ToWorker.SAMPLE, (_, request) -> sample(request));
+        transport.serve(ToWorker.COUNT_KEYS, (_, scan) -> count(scan));
+    }
+
+    private CompletableFuture<ToWorker.KeysCounted> count(KeyScan scan) {
+        return CompletableFuture.supplyAsync(() -> new TreeSet<>(epochs.newest().shards()), threads)
+                .thenCompose(shards -> Futures.all(
+                                shards.stream().map(shard -> count(shard, scan)).toList())
+                        .thenApply(counts -> new ToWorker.KeysCounted(
+                                shards,
+                                counts.stream()
+                                        .reduce(new KeyHistogram(), KeyHistogram::plus)
+                                        .encode())));
+    }
+
+    private CompletableFuture<KeyHistogram> count(ShardId shard, KeyScan scan) {
+        var counted = new CompletableFuture<KeyHistogram>();
+        countFrom(KeyScan.Progress.start(), shard, scan, counted);
+        return counted;
+    }
+
+    /** Each piece is a task of its own, so that readers take turns with it. */
+    private void countFrom(
+            KeyScan.Progress soFar, ShardId shard, KeyScan scan, CompletableFuture<KeyHistogram> counted) {
+        var _ = CompletableFuture.supplyAsync(
+                        () -> inNewestState(shard, state -> scan.advance(state.of(shard), soFar)), threads)
+                .thenAccept(progress -> {
+                    if (progress.next().isPresent()) {
+                        countFrom(progress, shard, scan, counted);
+                    } else {
+                        counted.complete(progress.keys());
+                    }
+                })
+                .exceptionally(failure -> {
+                    counted.completeExceptionally(Futures.cause(failure));
+                    return null;
+                });
     }
 
     private CompletableFuture<ToWorker.Samples> sample(ToWorker.TakeSamples request) {
@@ -49,22 +87,24 @@ final class SampleService {
 
     private Map<StoreId, List<EntryRun>> sample(ShardId shard, ToWorker.TakeSamples request) {
         var samples = new LinkedHashMap<StoreId, List<EntryRun>>();
-        request.stores().forEach(store -> samples.put(store, sample(shard, store, request.depth())));
+        request.stores()
+                .forEach(store ->
+                        samples.put(store, inNewestState(shard, state -> state.sample(shard, store, request.depth()))));
         return samples;
     }
 
-    private List<EntryRun> sample(ShardId shard, StoreId store, Depth depth) {
+    private <T> T inNewestState(ShardId shard, Function<EpochState, T> reading) {
         EpochState state = epochs.newest();
         if (!state.shards().contains(shard)) {
             throw EpochState.lost();
         }
         try {
-            return state.sample(shard, store, depth);
+            return reading.apply(state);
         } catch (StorageException released) {
             if (epochs.newest() == state) {
                 throw released;
             }
-            return sample(shard, store, depth);
+            return inNewestState(shard, reading);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Depth;
@@ -22,7 +23,7 @@ public record Census(GraphVersion live) {
     }
 
     public Sizes sizes(Observations observed) {
-        var contents = new ExpectedContents(new Scope(live.dataflow(), live.dataflow()), observed.samples());
+        var contents = new ExpectedContents(new Scope(live.dataflow(), live.dataflow()), observed, Budget.UNLIMITED);
         var bytes = new HashMap<String, Double>();
         live.catalog()
                 .tables()

@@ -41,6 +41,11 @@ record ChangedRows(Map<Integer, Double> rowsByCause) {
         return rows() > most ? times(most / rows()) : this;
     }
 
+    /** None stay none, as nothing sets them off. */
+    ChangedRows atLeast(double least) {
+        return rows() > 0 && rows() < least ? times(least / rows()) : this;
+    }
+
     private ChangedRows merged(ChangedRows other, BinaryOperator<Double> combine) {
         var both = new TreeMap<>(rowsByCause);
         other.rowsByCause.forEach((cause, rows) -> both.merge(cause, rows, combine));

@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.ExpressionTimer;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.planner.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,40 +62,53 @@ public final class CostModel {
     public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget, ExpressionTimer timer) {
         this(
                 plan,
-                new WorkCount(scope, observed, timer),
-                scope.wayBack().map(back -> new WorkCount(back, observed, timer)),
+                new Footprint(
+                        new WorkCount(scope, observed, budget, timer),
+                        new RetainedState(plan.next()).growthBytes(observed),
+                        observed.shape().shardCount(),
+                        observed.shape().staying().size()),
+                scope.wayBack().map(back -> new WorkCount(back, observed, budget, timer)),
                 observed,
                 speed,
-                budget.cpuShare().orElse(1.0),
-                observed.shape().staying().size());
+                budget.cpuShare().orElse(1.0));
     }
 
     private CostModel(
             Plan plan,
-            WorkCount count,
+            Footprint footprint,
             Optional<WorkCount> wayBack,
             Observations observed,
             Speed speed,
-            double cpuShare,
-            int nodes) {
+            double cpuShare) {
         this.plan = plan;
         this.observed = observed;
         this.speed = speed;
         this.cpuShare = cpuShare;
-
-        this.count = count;
         this.wayBack = wayBack;
-        shards = observed.shape().shardCount();
-        footprint = new Footprint(count, shards, nodes);
+        this.footprint = footprint;
+        count = footprint.count();
+        shards = footprint.shards();
     }
 
     CostModel withShare(double share) {
-        return new CostModel(plan, count, wayBack, observed, speed, share, footprint.nodes());
+        return new CostModel(plan, footprint, wayBack, observed, speed, share);
     }
 
     /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
     CostModel withNodes(int more) {
-        return new CostModel(plan, count, wayBack, observed, speed, cpuShare, more);
+        return new CostModel(plan, footprint.on(more), wayBack, observed, speed, cpuShare);
+    }
+
+    CostModel retainingNothing() {
+        return new CostModel(plan, footprint.retainingNothing(), wayBack, observed, speed, cpuShare);
+    }
+
+    /** The scans that would bound what the samples cannot. With their results the model is to be made again. */
+    public List<KeyScan> scansWanted() {
+        return Stream.concat(Stream.of(count), wayBack.stream())
+                .flatMap(work -> work.scansWanted().stream())
+                .distinct()
+                .toList();
     }
 
     Observations observed() {
@@ -159,7 +173,7 @@ public final class CostModel {
                         .sum(),
                 (long) rowsWritten,
                 footprint.diskBound(slowSeconds, speed.diskDoubt()),
-                (long) count.total(work -> footprint.memoryBound(work, seconds, workSeconds)),
+                (long) footprint.memoryBound(seconds, workSeconds),
                 upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
                 new Estimate.Basis(
                         share < spare ? 0 : stepsPerShard, share, waitSeconds, (long) footprint.diskBytes(seconds)),
@@ -178,7 +192,8 @@ public final class CostModel {
     /** The bound on rolling a rebuild back. That keeps the pace of the way there, which has allowed for the failover. */
     private double secondsBack(WorkCount back, Pacing pacing) {
         Plan restoration = plan.rebuild().orElseThrow().restoration();
-        var model = new CostModel(restoration, back, Optional.empty(), observed, speed, 1, footprint.nodes());
+        var model = new CostModel(
+                restoration, new Footprint(back, 0, shards, footprint.nodes()), Optional.empty(), observed, speed, 1);
         double rowsPerShard = sum(new FanOut(back).scans(), FanOut.Scan::charge) / shards;
         double heldBack = pacing.allowedRowsPerSecond()
                 .map(allowed -> rowsPerShard / allowed)

@@ -1,5 +1,7 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
@@ -11,6 +13,7 @@ import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.GroupSample;
 import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.builtin.SqlArrays;
@@ -30,6 +33,7 @@ final class ExpectedContents {
     private final Scope scope;
     private final ProvenKeys keys;
     private final DistinctValues distinct;
+    private final PairCount pairs;
     private final Map<StoreId, List<EntryRun>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
@@ -42,26 +46,51 @@ final class ExpectedContents {
      *
      * @param partners the most rows that one row of a join's side is paired with
      * @param evenPart as in {@link JoinSample}
+     * @param unseenShare likewise
+     * @param patchedRows those that the patches of a join's sides are known to change
      */
-    record Supply(Sample rows, double entriesRead, double steps, double partners, double evenPart) {
+    record Supply(
+            Sample rows,
+            double entriesRead,
+            double steps,
+            double partners,
+            double evenPart,
+            double unseenShare,
+            double patchedRows) {
 
         static Supply of(Sample rows) {
             return of(rows, Steps.READ);
         }
 
         static Supply of(Sample rows, double stepsEach) {
-            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 1);
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 1, 0, 0);
         }
     }
 
-    ExpectedContents(Scope scope, Map<StoreId, List<EntryRun>> runs) {
+    ExpectedContents(Scope scope, Observations observed, Budget budget) {
         this.scope = scope;
-        this.runs = runs;
+        runs = observed.samples();
+        pairs = new PairCount(scope, this, observed, budget);
         keys = new ProvenKeys(scope);
         distinct = new DistinctValues(scope, this);
     }
 
-    /** A store that starts with rows is taken to stay as it is. Any other must have been {@link #define defined}. */
+    List<KeyScan> scansWanted() {
+        return pairs.scansWanted();
+    }
+
+    /** A patch that changes more rows than a fork starts with has added to them. */
+    void patch(Store.Derived fork, List<StoreInput> inputs, double changedRows) {
+        Sample held = of(fork.id());
+        if (changedRows > 2 * held.size()) {
+            if (held.rows().isEmpty()) {
+                define(fork, inputs);
+            }
+            stores.put(fork.id(), of(fork.id()).resized(changedRows - held.size()));
+        }
+    }
+
+    /** A store that starts with rows is taken to stay as it is, but for a {@link #patch}. Any other must have been {@link #define defined}. */
     Sample of(StoreId store) {
         return stores.computeIfAbsent(store, _ -> Sample.of(scope.store(store), heldRuns(store)));
     }
@@ -197,7 +226,17 @@ final class ExpectedContents {
     private Supply join(Source.Joined joined) {
         StoreId left = joined.left().store();
         StoreId right = joined.right().store();
-        JoinSample join = JoinSample.of(joined, sideOf(joined, joined.left()), sideOf(joined, joined.right()));
+        JoinSample.Stored lefts = sideOf(joined, joined.left());
+        JoinSample.Stored rights = sideOf(joined, joined.right());
+        double patched = pairs.ofPatches(joined, lefts, rights);
+        // More pairs would only lessen an anti join's rows.
+        JoinSample join = JoinSample.of(
+                joined,
+                lefts,
+                rights,
+                sampled -> joined.kind() == JoinKind.ANTI
+                        ? 0
+                        : Math.max(patched, pairs.ofRows(joined, lefts, rights, sampled)));
         pairsTested.put(joined, join.tested());
         double rows = join.rows().size();
         double reading = of(left).size() * stepsToRead(left) + of(right).size() * stepsToRead(right);
@@ -206,7 +245,9 @@ final class ExpectedContents {
                 Math.max(of(left).size() + of(right).size(), rows),
                 reading + join.pairs() * Steps.PAIR,
                 join.partners(),
-                join.evenPart());
+                join.evenPart(),
+                join.unseenShare(),
+                joined.kind().keepsRightColumns() ? patched * Math.min(1, rows / Math.max(1, join.pairs())) : patched);
     }
 
     private JoinSample.Stored sideOf(Source.Joined join, Source.Side side) {

@@ -4,8 +4,12 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
 
-/** The disk and memory that a migration's stores take on the fullest of so many nodes. */
-record Footprint(WorkCount count, int shards, int nodes) {
+/**
+ * The disk and memory that a migration's stores take on the fullest of so many nodes.
+ *
+ * @param retainedBytes what one copy of the old version gains while it is retained
+ */
+record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     /** A compaction holds its files twice for a while. */
     private static final double COPIES = 2;
     /** The count is of entries before compression, so it leaves room for most errors of a sample, and this for the rest. */
@@ -28,6 +32,9 @@ record Footprint(WorkCount count, int shards, int nodes) {
     /** Down a chain of new views, about twice the counted rows get written. */
     private static final double MEMORY_DOUBT = 2;
 
+    /** The caches in the heap and in RocksDB together. Nodes are taken to be like this one. */
+    private static final double CACHE_BYTES = 0.45 * Runtime.getRuntime().maxMemory();
+
     /** The factor from counted bytes to their bound: enough to have covered each recent migration of this cluster. */
     static double diskDoubt(List<MigrationReport> history) {
         return history.reversed().stream()
@@ -44,7 +51,7 @@ record Footprint(WorkCount count, int shards, int nodes) {
     }
 
     double diskBytes(WorkCount.StoreWork work, double seconds) {
-        double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
+        double even = evenShare();
         double hot = (work.skew - 1) / shards;
         // What is sorted may be spilled, on the one node that sorts it. Until it is attached, each replica keeps it
         // too.
@@ -53,7 +60,25 @@ record Footprint(WorkCount count, int shards, int nodes) {
     }
 
     long diskBound(double seconds, double doubt) {
-        return FIXED_BYTES + (long) (doubt * diskBytes(seconds + SECONDS_SINCE_A_CHECKPOINT));
+        return FIXED_BYTES
+                + (long) (doubt * (diskBytes(seconds + SECONDS_SINCE_A_CHECKPOINT) + retainedBytes * evenShare()));
+    }
+
+    private double evenShare() {
+        return (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
+    }
+
+    Footprint on(int otherNodes) {
+        return new Footprint(count, retainedBytes, shards, otherNodes);
+    }
+
+    Footprint retainingNothing() {
+        return new Footprint(count, 0, shards, nodes);
+    }
+
+    /** What is being built or is unsaved, and the new state that the caches may keep afterwards. */
+    double memoryBound(double seconds, double workSeconds) {
+        return count.total(work -> memoryBound(work, seconds, workSeconds)) + Math.min(CACHE_BYTES, diskBytes(seconds));
     }
 
     double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {

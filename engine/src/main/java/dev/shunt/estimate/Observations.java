@@ -2,7 +2,10 @@ package dev.shunt.estimate;
 
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.KeyHistogram;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.topology.ClusterShape;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -11,9 +14,24 @@ import java.util.Map;
  *
  * @param samples of the stores that {@link Scope#sampled} names
  * @param freeDiskBytes on the node that has least
+ * @param keys the results of the scans that {@link CostModel#scansWanted} has named
  */
 public record Observations(
-        Map<StoreId, List<EntryRun>> samples, Traffic traffic, ClusterShape shape, long freeDiskBytes) {
+        Map<StoreId, List<EntryRun>> samples,
+        Traffic traffic,
+        ClusterShape shape,
+        long freeDiskBytes,
+        Map<KeyScan, KeyHistogram> keys) {
+    public Observations(Map<StoreId, List<EntryRun>> samples, Traffic traffic, ClusterShape shape, long freeDiskBytes) {
+        this(samples, traffic, shape, freeDiskBytes, Map.of());
+    }
+
+    public Observations with(Map<KeyScan, KeyHistogram> more) {
+        var all = new LinkedHashMap<>(keys);
+        all.putAll(more);
+        return new Observations(samples, traffic, shape, freeDiskBytes, all);
+    }
+
     /**
      * @param load the part of the time that is spent on epochs
      * @param epochSeconds how long one takes

@@ -21,7 +21,7 @@ public final class Remedies {
     /** Each completes "it would be admitted with". */
     public static List<String> of(CostModel model, Budget budget) {
         var remedies = new Remedies(model, budget);
-        return Stream.of(budget.cpuShare().flatMap(remedies::largerShare), remedies.moreNodes())
+        return Stream.of(budget.cpuShare().flatMap(remedies::largerShare), remedies.moreNodes(), remedies.noRetention())
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -45,6 +45,10 @@ public final class Remedies {
                 .filter(nodes -> admits(model.withNodes(nodes), budget))
                 .mapToObj(nodes -> nodes + " nodes")
                 .findFirst();
+    }
+
+    private Optional<String> noRetention() {
+        return Optional.of("--retain 0").filter(_ -> admits(model.retainingNothing(), budget));
     }
 
     private static boolean admits(CostModel model, Budget budget) {

@@ -1,12 +1,14 @@
 package dev.shunt.estimate;
 
 import dev.shunt.algebra.WindowCall;
+import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
 import java.util.ArrayList;
@@ -122,10 +124,10 @@ final class WorkCount {
 
     private ChangedRows stepsBelowFills = ChangedRows.NONE;
 
-    WorkCount(Scope scope, Observations observed, ExpressionTimer timer) {
+    WorkCount(Scope scope, Observations observed, Budget budget, ExpressionTimer timer) {
         this.scope = scope;
         this.observed = observed;
-        contents = new ExpectedContents(scope, observed.samples());
+        contents = new ExpectedContents(scope, observed, budget);
         expressions = new ExpressionCosts(scope, contents, timer);
         scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
     }
@@ -141,6 +143,10 @@ final class WorkCount {
 
     Map<Integer, ExpectedContents.Supply> fills() {
         return fills;
+    }
+
+    List<KeyScan> scansWanted() {
+        return contents.scansWanted();
     }
 
     double rowsOf(StoreId store) {
@@ -239,6 +245,9 @@ final class WorkCount {
         if (holder.isEmpty() && store instanceof Store.Ranking ranking) {
             work.entryBytes += concatenatedBytes(ranking);
         }
+        if (store.forkOf().isPresent() && holder.isPresent()) {
+            contents.patch(store, inputs, work.migrated.rows());
+        }
         holder.ifPresent(live -> {
             work.traffic = trafficOf(live);
             work.leastTraffic = work.traffic;
@@ -284,7 +293,7 @@ final class WorkCount {
         // However the changes above add up, each row of the source changes at most once.
         ChangedRows migrated = fill.isPresent()
                 ? ChangedRows.of(fill.getAsInt(), edge.sourceRows())
-                : changes(edge, this::migrated).atMost(edge.sourceRows());
+                : changes(edge, this::migrated).atMost(edge.sourceRows()).atLeast(edge.supply.patchedRows());
         double rows = migrated.rows();
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
         ChangedRows written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
@@ -321,9 +330,9 @@ final class WorkCount {
         work.leastUpkeepSteps += steps * turnover(edge.source(), this::leastTraffic) * leastPart(edge);
     }
 
-    /** If the cluster is keeping up with such a join, it may well be that no write goes to its hot keys. */
+    /** If the cluster is keeping up with such a join, it may well be that no write goes to its hot keys. Nor need any go to a rare one. */
     private double leastPart(InputWork edge) {
-        return scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1;
+        return (scope.isKeptFresh(edge.source()) ? edge.supply.evenPart() : 1) * (1 - edge.supply.unseenShare());
     }
 
     private double passesOver(Source source) {
@@ -342,7 +351,9 @@ final class WorkCount {
         if (!(scope.store(edge.target) instanceof Store.Groups) || changedRows * passing * groups == 0) {
             return edge.writes.entries();
         }
-        return groups * -Math.expm1(-changedRows * passing / groups) / changedRows / edge.sharers();
+        double untouched =
+                Math.pow(Math.max(0, 1 - changedRows / edge.sourceRows()), edge.sourceRows() * passing / groups);
+        return groups * (1 - untouched) / changedRows / edge.sharers();
     }
 
     /** The inputs of groups mostly give the same keys, each for other accumulators. */

@@ -11,6 +11,8 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.ExpressionTimer;
+import dev.shunt.estimate.sample.KeyHistogram;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -21,7 +23,9 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -86,13 +90,30 @@ public final class EstimateRig implements AutoCloseable {
     CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
         var scope = new Scope(live.dataflow(), plan);
         Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
-        return new CostModel(
-                plan,
-                scope,
-                observe(engine, scope, depth, 1, traffic),
-                Speed.FIRST_GUESS,
-                budget,
-                new ExpressionTimer(() -> 0));
+        Observations observed = observe(engine, plan, scope, depth, 1, traffic);
+        while (true) {
+            var model = new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(() -> 0));
+            if (glancing || model.scansWanted().isEmpty()) {
+                return model;
+            }
+            for (KeyScan scan : model.scansWanted()) {
+                observed = observed.with(Map.of(scan, count(scan)));
+            }
+        }
+    }
+
+    private KeyHistogram count(KeyScan scan) {
+        var keys = new KeyHistogram();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            try (StateSnapshot state = engine.states().get(shard).seal()) {
+                KeyScan.Progress progress = KeyScan.Progress.start();
+                while (progress.next().isPresent()) {
+                    progress = scan.advance(state, progress);
+                }
+                keys = keys.plus(progress.keys());
+            }
+        }
+        return KeyHistogram.decode(keys.encode());
     }
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
@@ -104,18 +125,20 @@ public final class EstimateRig implements AutoCloseable {
             EngineRig engine, Dataflow live, Plan plan, int times, LongSupplier clock) {
         var scope = new Scope(live, plan);
         Observations observed =
-                observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
+                observe(engine, plan, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
         return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(clock))
                 .forecast();
     }
 
     private static Observations observe(
-            EngineRig engine, Scope scope, Depth depth, int times, Observations.Traffic traffic) {
+            EngineRig engine, Plan plan, Scope scope, Depth depth, int times, Observations.Traffic traffic) {
         int shards = engine.states().size();
         var samples = new HashMap<StoreId, List<EntryRun>>();
+        var stores = new LinkedHashSet<>(scope.sampled());
+        stores.addAll(new RetainedState(plan.next()).sampled(traffic));
         for (int shard = 0; shard < shards; shard++) {
             try (StateSnapshot state = engine.states().get(shard).seal()) {
-                for (StoreId store : scope.sampled()) {
+                for (StoreId store : stores) {
                     List<EntryRun> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
                     depth.sample(state, new ShardId(shard), scope.store(store))
                             .forEach(run -> runs.add(run.scaled(times)));

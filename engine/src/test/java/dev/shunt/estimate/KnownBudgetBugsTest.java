@@ -86,7 +86,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K8 (b): the samples miss a join key with many rows", withExceptions = AssertionError.class)
     void aRareJoinKeyWithManyPairsIsCounted() {
         rig.load("scans", 100_000, id -> {
             boolean unsorted = id % 997 == 977;
@@ -99,9 +98,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M18: a patch is estimated with an average key's partners",
-            withExceptions = AssertionError.class)
     void aPatchThatLetsInTheHottestKeyIsCounted() {
         String graph = SCANS + """
                 CREATE MATERIALIZED VIEW good AS SELECT depot, count(*) FROM audits WHERE score > %d GROUP BY depot;
@@ -147,9 +143,6 @@ class KnownBudgetBugsTest {
 
     /** At some 14 MB, the state is small enough for any node's cache to keep it all. */
     @Test
-    @ExpectedToFail(
-            value = "New state in the cache does not count against --max-memory",
-            withExceptions = AssertionError.class)
     void theMemoryBoundCoversNewStateThatStaysInTheCache() {
         loadScans();
         Plan plan = rig.plan(with("SELECT parcel, count(*) FROM scans WHERE id < 2 GROUP BY 1"));
@@ -163,9 +156,6 @@ class KnownBudgetBugsTest {
 
     /** A held version is no different, but has no time that could be counted with. */
     @Test
-    @ExpectedToFail(
-            value = "Keeping a held or retained version fresh does not count against --max-disk",
-            withExceptions = AssertionError.class)
     void theDiskBoundCoversAVersionThatIsRetainedUnderWrites() {
         loadScans();
         rig.migrate(rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1")));
@@ -182,6 +172,25 @@ class KnownBudgetBugsTest {
         assertThat(forecast.estimate().diskBytes())
                 .as("the bound on disk, against one byte for each parcel that the old version gains")
                 .isGreaterThan((long) (seconds * rowsPerSecond));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Keeping a held version fresh does not count against --max-disk",
+            withExceptions = AssertionError.class)
+    void theDiskBoundCoversAVersionThatIsHeldForADay() {
+        loadScans();
+        Plan plan = rig.plan(
+                with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"),
+                new PlanOptions(false, false, false, Optional.empty()).holding(true));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+
+        Forecast forecast =
+                rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(scans, 1_000.0)), Budget.UNLIMITED);
+
+        assertThat(forecast.estimate().diskBytes())
+                .as("the bound on disk, against one byte for each parcel that the held version gains")
+                .isGreaterThan(86_400 * 1_000L);
     }
 
     @Test

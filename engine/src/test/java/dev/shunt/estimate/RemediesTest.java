@@ -3,11 +3,15 @@ package dev.shunt.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Budget;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.change.Units;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations.Traffic;
 import dev.shunt.planner.Plan;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,29 @@ class RemediesTest {
 
         assertThat(remedies(disk(bound * 9 / 10))).containsExactly("4 nodes");
         assertThat(remedies(disk(bound / 2))).isEmpty();
+    }
+
+    @Test
+    void retainingNothingIsOfferedOnlyIfTheOldVersionGrows() {
+        assertThat(remediesAfter("kind")).containsExactly("--retain 0");
+        assertThat(remediesAfter("kind % 7")).as("none, as it is admitted").isEmpty();
+    }
+
+    /** For replacing a view that has these groups with a small one, while every store takes 1,000 writes a second. */
+    private List<String> remediesAfter(String groups) {
+        String graph = TABLE + "CREATE MATERIALIZED VIEW v AS SELECT %s AS k, count(*) FROM events GROUP BY 1;";
+        rig.migrate(rig.plan(graph.formatted(groups)));
+        Plan retaining =
+                rig.plan(graph.formatted("id % 3"), new PlanOptions(false, false, false, Optional.empty(), 36_000_000));
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, _ -> 1_000.0));
+        Budget budget = disk(20 << 20);
+        CostModel model = rig.model(retaining, new Traffic(0.1, 0.05, writes), budget);
+        return Judge.objections(model.forecast(), budget, Long.MAX_VALUE).isEmpty()
+                ? List.of()
+                : Optional.of(Remedies.of(model, budget))
+                        .filter(found -> !found.isEmpty())
+                        .orElse(List.of("none"));
     }
 
     private List<String> remedies(Budget budget) {

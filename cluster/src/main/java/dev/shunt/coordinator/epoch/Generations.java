@@ -41,6 +41,7 @@ public final class Generations {
     private final SemanticsKeeper semantics;
     private final EpochFailureHandler failures;
     private final FailingDisks disks;
+    private final FullDisks fullDisks;
     private Optional<EpochDriver> running = Optional.empty();
     /** How many rows each fill has come to in this term's generations, whether or not a checkpoint has them. */
     private final Map<Integer, Long> reachedByFill = new HashMap<>();
@@ -53,6 +54,7 @@ public final class Generations {
         this.roster = roster;
         this.pace = pace;
         disks = new FailingDisks(term, roster);
+        fullDisks = new FullDisks(term, roster);
         failures = new EpochFailureHandler(term);
     }
 
@@ -104,6 +106,7 @@ public final class Generations {
     public void review(boolean urgent) {
         failures.watchForDeaths(roster.reports());
         failures.watchForStall(roster.reports());
+        fullDisks.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
         // A new generation would not have the epoch from which the tables of a large load are read meanwhile.
@@ -167,6 +170,7 @@ public final class Generations {
         LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
                 .log("abandoning generation {}: {}", workers.generation().number(), reason);
         workers.fail(reason);
+        fullDisks.generationEnded(reason);
         running = Optional.empty();
         starting = true;
         term.afterwards(

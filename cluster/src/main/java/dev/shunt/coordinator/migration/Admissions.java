@@ -16,10 +16,12 @@ import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.Remedies;
+import dev.shunt.estimate.RetainedState;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.ExpressionTimer;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
@@ -58,6 +60,7 @@ public final class Admissions {
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
+    private static final int LEVEL_THAT_COUNTS_KEYS = 2;
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
     private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
@@ -90,7 +93,8 @@ public final class Admissions {
             List<Judge.Objection> objections,
             List<String> remedies,
             boolean patchesMostRows,
-            boolean patchMayOverrun) {
+            boolean patchMayOverrun,
+            List<KeyScan> scansWanted) {
         Ruling whateverTheTraffic() {
             return new Ruling(
                     forecast,
@@ -99,7 +103,8 @@ public final class Admissions {
                             .toList(),
                     remedies,
                     patchesMostRows,
-                    patchMayOverrun);
+                    patchMayOverrun,
+                    scansWanted);
         }
     }
 
@@ -425,12 +430,13 @@ public final class Admissions {
                                         SqlState.CLUSTER_UNAVAILABLE,
                                         "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
                             }
-                            return surveyor.survey(stores, depth);
+                            return surveyor.survey(
+                                    look == Look.CLOSE ? withRetained(stores, candidate.plan) : stores, depth);
                         },
                         term.loop())
                 .thenComposeAsync(
                         survey -> survey.complete() || candidate.budget.isUnlimited()
-                                ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
+                                ? ruleOn(survey, candidate, look, deadline)
                                 : rule(candidate, look, RETRY_DELAY, deadline),
                         background)
                 .whenComplete((_, _) -> LOG.debug(
@@ -438,6 +444,31 @@ public final class Admissions {
                         stores.size(),
                         depth,
                         term.loop().since(start).toMillis()));
+    }
+
+    private List<StoreId> withRetained(List<StoreId> stores, Plan plan) {
+        return Stream.concat(stores.stream(), new RetainedState(plan.next()).sampled(surveyor.traffic()).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** A close look counts the keys of the joins that its samples cannot bound, once all nodes are able to. */
+    private CompletableFuture<Ruling> ruleOn(
+            Surveyor.Survey survey, Candidate candidate, Look look, Duration deadline) {
+        Ruling ruling = rule(candidate, survey.observations());
+        if (ruling.scansWanted.isEmpty()
+                || look == Look.GLANCE
+                || !survey.complete()
+                || term.shape().featureLevel() < LEVEL_THAT_COUNTS_KEYS) {
+            return CompletableFuture.completedFuture(ruling);
+        }
+        return CompletableFuture.completedFuture(ruling.scansWanted)
+                .thenComposeAsync(scans -> surveyor.count(scans, survey.observations()), term.loop())
+                .thenComposeAsync(
+                        counted -> counted.complete() || candidate.budget.isUnlimited()
+                                ? ruleOn(counted, candidate, look, deadline)
+                                : rule(candidate, look, RETRY_DELAY, deadline),
+                        background);
     }
 
     private Ruling rule(Candidate candidate, Observations observed) {
@@ -449,7 +480,7 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false, false);
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false, false, List.of());
         }
     }
 
@@ -464,7 +495,8 @@ public final class Admissions {
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
                 model.patchesMostRows(),
                 !candidate.budget.isUnlimited()
-                        && model.patchMayMove(term.limits().fanOutEntries()));
+                        && model.patchMayMove(term.limits().fanOutEntries()),
+                model.scansWanted());
     }
 
     static Budget budgetOf(PlanRequest request) {

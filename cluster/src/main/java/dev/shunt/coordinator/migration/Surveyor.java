@@ -7,14 +7,19 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.KeyHistogram;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -55,6 +60,49 @@ public final class Surveyor {
         return Futures.all(calls).thenApplyAsync(replies -> combine(stores, replies), term.loop());
     }
 
+    /** Call it on the loop. One scan follows another, to spare the nodes. It is incomplete if a shard was not counted. */
+    CompletableFuture<Survey> count(List<KeyScan> scans, Observations soFar) {
+        if (scans.isEmpty()) {
+            return CompletableFuture.completedFuture(new Survey(soFar, true));
+        }
+        KeyScan scan = scans.getFirst();
+        List<CompletableFuture<ToWorker.KeysCounted>> calls = term.state().generation().members().stream()
+                .map(node -> term.transport().call(node, ToWorker.COUNT_KEYS, scan))
+                .toList();
+        return Futures.all(calls)
+                .handle((replies, failure) -> failure == null ? sumOf(replies) : insteadOf(Futures.cause(failure)))
+                .thenComposeAsync(
+                        keys -> keys.map(all -> count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all))))
+                                .orElseGet(() -> CompletableFuture.completedFuture(new Survey(soFar, false))),
+                        term.loop());
+    }
+
+    /** Trying again would not make a scan cheaper. A count that shows no keys leaves the estimate to the samples. */
+    private static Optional<KeyHistogram> insteadOf(Throwable failure) {
+        LOG.warn("could not count a join's keys: {}", failure.getMessage());
+        return failure instanceof SqlException tooCostly && tooCostly.state() == SqlState.LIMIT_EXCEEDED
+                ? Optional.of(new KeyHistogram())
+                : Optional.empty();
+    }
+
+    /** Present if each shard was counted once. */
+    private Optional<KeyHistogram> sumOf(List<ToWorker.KeysCounted> replies) {
+        List<ShardId> shards = replies.stream()
+                .flatMap(reply -> reply.shards().stream())
+                .sorted()
+                .toList();
+        return shards.equals(term.shape().shards())
+                ? replies.stream()
+                        .map(reply -> KeyHistogram.decode(reply.histogram()))
+                        .reduce(KeyHistogram::plus)
+                : Optional.empty();
+    }
+
+    /** Call it on the loop. */
+    Observations.Traffic traffic() {
+        return meter.traffic(term.loop().now());
+    }
+
     /** On the node that has least. */
     long freeDiskBytes() {
         return roster.reports().values().stream()
@@ -78,7 +126,7 @@ public final class Surveyor {
         }
 
         return new Survey(
-                new Observations(samples, meter.traffic(term.loop().now()), term.shape(), freeDiskBytes()),
+                new Observations(samples, traffic(), term.shape(), freeDiskBytes()),
                 stores.isEmpty() || shards.size() == term.shape().shardCount());
     }
 }

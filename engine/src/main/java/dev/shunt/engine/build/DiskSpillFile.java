@@ -11,6 +11,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** It has no name once it is open, so that not even a crash leaves it behind. */
 public final class DiskSpillFile implements SpillFile {
+    /** A node's failures reach the coordinator as text, in which it looks for this. */
+    public static final String DISK_FULL = "the disk is too full to spill to";
+
+    /** A node that cannot write its log exits. */
+    private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
+
     private final Path folder;
     private final FileChannel channel;
     private final AtomicLong size = new AtomicLong();
@@ -33,6 +39,9 @@ public final class DiskSpillFile implements SpillFile {
     public long append(byte[] bytes) {
         long start = size.getAndAdd(bytes.length);
         try {
+            if (folder.toFile().getUsableSpace() < bytes.length + BYTES_LEFT_TO_THE_LOG) {
+                throw new IOException(DISK_FULL);
+            }
             for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
                 channel.write(buffer, start + buffer.position());
             }

@@ -3,12 +3,15 @@ package dev.shunt.estimate.sample;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -21,8 +24,10 @@ import java.util.stream.IntStream;
  * @param partners the most rows that one row of either side is paired with, as far as common keys show
  * @param tested the pairs for which the condition is computed
  * @param evenPart the part of the pairs that there would be if no key were hotter than another
+ * @param unseenShare the part of the pairs that only a count has shown
  */
-public record JoinSample(Sample rows, double pairs, double partners, Sample tested, double evenPart) {
+public record JoinSample(
+        Sample rows, double pairs, double partners, Sample tested, double evenPart, double unseenShare) {
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
@@ -40,7 +45,8 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
      */
     public record Stored(Store store, Sample rows, boolean unique) {}
 
-    public static JoinSample of(Source.Joined join, Stored leftStore, Stored rightStore) {
+    /** {@code counted} takes the pairs that the samples show, and gives how many there are known to be at least. */
+    public static JoinSample of(Source.Joined join, Stored leftStore, Stored rightStore, DoubleUnaryOperator counted) {
         Side left = Side.of(join.left(), leftStore, join.keyWidth());
         Side right = Side.of(join.right(), rightStore, join.keyWidth());
         var common = new LinkedHashSet<List<Object>>();
@@ -65,7 +71,54 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         pairs = Math.min(pairs, leftStore.unique ? right.columns.size() : pairs);
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
         double evenPart = Math.min(1, left.size() * right.size() / Math.max(1, keys) / Math.max(1, pairs));
-        return of(join, left, right, paired.scaled(pairs / paired.size()), partners, evenPart);
+        Sample seen = paired.scaled(pairs / paired.size());
+        // A count has applied the conditions that read only one side.
+        Expression ofSides = Expressions.and(List.of(conditionOn(join, true), conditionOn(join, false)));
+        double shown = seen.where(ofSides).size();
+        double missed = counted.applyAsDouble(shown) - shown;
+        Sample unseen =
+                missed < 1 ? Sample.EMPTY : anyPairs(left, right).where(ofSides).resized(missed);
+        return of(
+                join,
+                left,
+                right,
+                unseen.rows().isEmpty() ? seen : seen.plus(unseen),
+                partners,
+                evenPart,
+                unseen.size() / Math.max(1, pairs + unseen.size()));
+    }
+
+    /** One side, with the part of the join's condition that reads it alone put into its filter. */
+    public static Source.Side pairable(Source.Joined join, boolean left) {
+        Source.Side side = left ? join.left() : join.right();
+        Expression own = Expressions.shift(
+                conditionOn(join, left), left ? 0 : -join.left().columns().size());
+        return new Source.Side(
+                side.store(),
+                Expressions.and(List.of(side.filter(), Expressions.substitute(own, side.columns()))),
+                side.columns());
+    }
+
+    private static Expression conditionOn(Source.Joined join, boolean left) {
+        int width = join.left().columns().size();
+        return Expressions.and(Expressions.conjuncts(join.condition()).stream()
+                .filter(part -> Expressions.columns(part).stream().allMatch(column -> (column < width) == left))
+                .toList());
+    }
+
+    /** Stands for pairs of rows that were not drawn. No row is paired with itself, as it seldom is in a large key. */
+    private static Sample anyPairs(Side left, Side right) {
+        boolean leftLeads = left.size() >= right.size();
+        List<Sample.Row> partners = (leftLeads ? right : left).keyed.rows();
+        if (partners.isEmpty()) {
+            return Sample.EMPTY;
+        }
+        var rows = new ArrayList<Sample.Row>();
+        for (Sample.Row row : (leftLeads ? left : right).keyed.rows()) {
+            Sample.Row partner = partners.get((int) ((STRIDE * rows.size() + 1) % partners.size()));
+            rows.add(pair(left, right, leftLeads, row, partner));
+        }
+        return new Sample(rows);
     }
 
     /**
@@ -85,7 +138,13 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
     }
 
     private static JoinSample of(
-            Source.Joined join, Side left, Side right, Sample paired, double partners, double evenPart) {
+            Source.Joined join,
+            Side left,
+            Side right,
+            Sample paired,
+            double partners,
+            double evenPart,
+            double unseenShare) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matchesOfEach = paired.where(join.condition()).size() / left.size();
@@ -93,7 +152,7 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
             Sample kept = left.columns.scaled(
                     join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
             return new JoinSample(
-                    kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1);
+                    kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1, 0);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
@@ -103,7 +162,7 @@ public record JoinSample(Sample rows, double pairs, double partners, Sample test
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, paired.size(), partners, paired, evenPart);
+        return new JoinSample(rows, paired.size(), partners, paired, evenPart, unseenShare);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */

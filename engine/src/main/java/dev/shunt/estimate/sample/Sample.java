@@ -84,7 +84,7 @@ public record Sample(List<Row> rows) {
     }
 
     /** Whether it holds every row. */
-    boolean isWhole() {
+    public boolean isWhole() {
         return rows.stream().allMatch(row -> row.weight <= 1);
     }
 

@@ -19,7 +19,12 @@ public final class SampleLimit {
 
     /** Throws a {@link SqlException} at the limit. */
     public static <T> T call(Supplier<T> estimate) {
-        long deadline = LIMIT.meter().processorNanos() + TIME.toNanos();
+        return callAfter(Duration.ZERO, estimate);
+    }
+
+    /** For a part of some work, which has taken so long already. */
+    static <T> T callAfter(Duration spent, Supplier<T> estimate) {
+        long deadline = LIMIT.meter().processorNanos() + TIME.minus(spent).toNanos();
         try {
             return new BackgroundGuard(LIMIT, () -> LIMIT.meter().processorNanos() > deadline).call(estimate);
         } catch (BackgroundGuard.Overrun overrun) {

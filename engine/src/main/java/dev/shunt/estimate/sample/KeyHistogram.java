@@ -1,0 +1,106 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.engine.row.Keys;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * How all the rows of a store fall on the hashes of a key. Two of them give a join's size, however rare its large keys
+ * are: the sum of their buckets' products, less what unequal keys add to that by sharing a bucket.
+ */
+public final class KeyHistogram {
+    private static final int BUCKETS = 1 << 16;
+
+    /** Beyond this, a bucket that has a row says next to nothing of any one key. */
+    private static final double MOST_OCCUPIED = 0.9;
+
+    private static final double DEVIATIONS_OF_A_LARGE_KEY = 6;
+
+    private final double[] rows;
+
+    /** @param deviation how far the sharing of buckets commonly puts {@code expected} off */
+    public record Pairs(double expected, double deviation) {}
+
+    public KeyHistogram() {
+        this(_ -> 0);
+    }
+
+    private KeyHistogram(IntToDoubleFunction ofBucket) {
+        rows = new double[BUCKETS];
+        Arrays.setAll(rows, ofBucket);
+    }
+
+    public static KeyHistogram decode(byte[] encoded) {
+        var in = new ByteReader(encoded);
+        return new KeyHistogram(_ -> in.readVarLong());
+    }
+
+    public byte[] encode() {
+        var out = new ByteWriter(BUCKETS);
+        Arrays.stream(rows).forEach(count -> out.writeVarLong((long) count));
+        return out.toByteArray();
+    }
+
+    void add(Object[] key, long copies) {
+        byte[] bytes = KeyCodec.encode(key);
+        rows[Keys.hash(bytes, 0, bytes.length) & (BUCKETS - 1)] += copies;
+    }
+
+    public KeyHistogram plus(KeyHistogram other) {
+        return new KeyHistogram(bucket -> rows[bucket] + other.rows[bucket]);
+    }
+
+    public KeyHistogram resized(double size) {
+        double factor = size / Math.max(1, BUCKETS * mean());
+        return new KeyHistogram(bucket -> rows[bucket] * factor);
+    }
+
+    /** As if each key had one row. A key that is missing shows only if its bucket is empty, and the weights make up for that. */
+    public Optional<KeyHistogram> distinct() {
+        double occupied =
+                (double) Arrays.stream(rows).filter(count -> count > 0).count() / BUCKETS;
+        return occupied > MOST_OCCUPIED
+                ? Optional.empty()
+                : Optional.of(new KeyHistogram(bucket -> rows[bucket] > 0 ? 1 / (1 - occupied) : 0));
+    }
+
+    /** The large keys of the rows that joining the two on this key gives. */
+    public KeyHistogram joinedWith(KeyHistogram other) {
+        IntToDoubleFunction own = largeKeys();
+        IntToDoubleFunction others = other.largeKeys();
+        return new KeyHistogram(bucket -> own.applyAsDouble(bucket) * others.applyAsDouble(bucket));
+    }
+
+    public double rowsOfLargestKey() {
+        return Arrays.stream(new KeyHistogram(largeKeys()).rows).max().orElseThrow();
+    }
+
+    public Pairs pairsWith(KeyHistogram other) {
+        return new Pairs(covariation(other), Math.sqrt(covariation(this) * other.covariation(other) / BUCKETS));
+    }
+
+    private double covariation(KeyHistogram other) {
+        double mean = mean();
+        double otherMean = other.mean();
+        double sum = 0;
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+            sum += (rows[bucket] - mean) * (other.rows[bucket] - otherMean);
+        }
+        return sum;
+    }
+
+    /** What a bucket has beyond the median, where that is more than chance would give it. */
+    private IntToDoubleFunction largeKeys() {
+        double median = Arrays.stream(rows).sorted().toArray()[BUCKETS / 2];
+        double least = median + DEVIATIONS_OF_A_LARGE_KEY * Math.sqrt(median);
+        return bucket -> rows[bucket] > least ? rows[bucket] - median : 0;
+    }
+
+    private double mean() {
+        return Arrays.stream(rows).sum() / BUCKETS;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.store.StoreReader;
+import dev.shunt.expression.Expression;
+import dev.shunt.storage.StateReader;
+import dev.shunt.value.Supervision;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Counts the keys of all the rows of a live store that pass a filter. */
+public record KeyScan(Store store, Expression filter, List<Expression> key) {
+    private static final int ROWS_OF_A_PIECE = 32_768;
+
+    /** {@code next} is where the next piece starts, and {@code spent} is processor time. */
+    public record Progress(KeyHistogram keys, Optional<byte[]> next, Duration spent) {
+        public static Progress start() {
+            return new Progress(new KeyHistogram(), Optional.of(Keys.EMPTY), Duration.ZERO);
+        }
+    }
+
+    /**
+     * Counts one more piece of a shard's rows. Each may be read from a later state, so that a long scan keeps none alive.
+     * All together are held to the {@link SampleLimit}.
+     */
+    public Progress advance(StateReader state, Progress soFar) {
+        ThreadMeter meter = ThreadMeter.ofThisProcess();
+        long start = meter.processorNanos();
+        var keys = new KeyHistogram();
+        Optional<byte[]> next = SampleLimit.callAfter(soFar.spent, () -> count(state, soFar.next.orElseThrow(), keys));
+        return new Progress(soFar.keys.plus(keys), next, soFar.spent.plusNanos(meter.processorNanos() - start));
+    }
+
+    private Optional<byte[]> count(StateReader state, byte[] from, KeyHistogram histogram) {
+        var projection = new Projection(filter, key, Expression.ONE);
+        try (RowScan scan =
+                StoreReader.of(store, projection.inputs()).scan(state, RowScan.Range.within(Keys.EMPTY, from))) {
+            for (int read = 0; scan.next(); read++) {
+                if (read >= ROWS_OF_A_PIECE) {
+                    return Optional.of(scan.position().clone());
+                }
+                Supervision.nextRow();
+                Object[] row = scan.row();
+                if (projection.weight(row) > 0) {
+                    histogram.add(projection.project(row), scan.count());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}

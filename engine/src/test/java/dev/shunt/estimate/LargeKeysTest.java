@@ -1,0 +1,141 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Budget;
+import dev.shunt.planner.Plan;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Under a limit on disk, the rows of joins whose size no sample shows are counted: neither too few nor too many. */
+class LargeKeysTest {
+    private static final String TABLES = """
+            CREATE TABLE scans (id BIGINT PRIMARY KEY, depot INT, parcel BIGINT NOT NULL, kg INT NOT NULL);
+            CREATE TABLE audits (id INT PRIMARY KEY, depot INT NOT NULL, score INT NOT NULL);
+            """;
+    private static final String PAIRS = "SELECT a.parcel, b.parcel AS other, count(*) FROM %s GROUP BY 1, 2";
+    private static final Budget DISK =
+            new Budget(Optional.empty(), Optional.of(1L << 30), Optional.empty(), Optional.empty());
+
+    private final EstimateRig rig = new EstimateRig(TABLES);
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "scans a JOIN scans b ON a.depot = b.depot WHERE a.kg > 0 AND b.kg > 0",
+                "scans a JOIN scans b ON a.depot = b.depot AND a.id < b.id WHERE a.kg > 0 AND b.kg > 0",
+                "scans a LEFT JOIN scans b ON a.depot + 1 = b.depot + 1 AND b.kg > 0 WHERE a.kg > 0",
+                "scans a JOIN audits u ON u.id = a.kg JOIN scans b ON a.depot = b.depot WHERE a.kg > 0 AND b.kg > 0"
+            })
+    void aRareKeyWithManyRows(String join) {
+        loadWithARareKey(0L, 100);
+
+        assertFits(with(PAIRS.formatted(join)));
+    }
+
+    @Test
+    void aRareKeyThatIsJoinedTwice() {
+        loadWithARareKey(0L, 30);
+
+        assertFits(with("""
+                SELECT a.parcel, b.parcel AS second, c.parcel AS third, count(*)
+                FROM scans a JOIN scans b USING (depot) JOIN scans c USING (depot)
+                WHERE a.kg > 0 AND b.kg > 0 AND c.kg > 0 GROUP BY 1, 2, 3"""));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K8 (b): a scan of the rows cannot tell how many new groups share a part of their key",
+            withExceptions = AssertionError.class)
+    void aRareKeyOfManyNewGroups() {
+        loadWithARareKey(0L, 100);
+        String groups = "(SELECT DISTINCT depot, parcel FROM scans WHERE kg > 0)";
+
+        assertFits(with(PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
+    void nullsFindNoPartners(String join) {
+        loadWithARareKey(null, 200);
+
+        assertFits(with(PAIRS.formatted(
+                "(SELECT * FROM scans WHERE kg > 0) a %s (SELECT * FROM scans WHERE kg > 0) b ON a.depot = b.depot"
+                        .formatted(join))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT depot FROM audits WHERE score > %d GROUP BY depot",
+                "SELECT depot FROM audits GROUP BY depot HAVING max(score) > %d",
+                "SELECT depot FROM audits WHERE score > %d",
+                "SELECT a.depot FROM (SELECT depot FROM audits WHERE score > %d GROUP BY depot) a JOIN audits b ON b.id = a.depot GROUP BY 1"
+            })
+    void anEditThatLetsAHotKeyIn(String good) {
+        String graph = belowAJoinWith(good);
+        loadWithAHotKey(0);
+
+        assertFits(graph.formatted(40));
+    }
+
+    @Test
+    void anEditThatLetsInAKeyBesideTheHotOne() {
+        String graph = belowAJoinWith("SELECT depot FROM audits WHERE score > %d GROUP BY depot");
+        loadWithAHotKey(7);
+
+        assertThat(estimate(rig.plan(graph.formatted(40)))).isLessThan(100);
+    }
+
+    private String belowAJoinWith(String good) {
+        String graph = TABLES + "CREATE MATERIALIZED VIEW good AS " + good + ";" + """
+                CREATE MATERIALIZED VIEW parcels AS SELECT parcel, sum(kg) AS kg FROM scans JOIN good USING (depot) GROUP BY 1;
+                CREATE MATERIALIZED VIEW labels AS SELECT -parcel AS label, sum(kg) FROM parcels GROUP BY 1;
+                CREATE MATERIALIZED VIEW weights AS SELECT label * 3 + sum AS weight, count(*) FROM labels GROUP BY 1;
+                """;
+        rig.migrate(rig.plan(graph.formatted(50)));
+        return graph;
+    }
+
+    private void loadWithAHotKey(long depotLetIn) {
+        rig.load("audits", 4_000, id -> new Object[] {id, id, id == depotLetIn ? 45L : id == 0 ? 10L : 90L});
+        rig.load("scans", 9_000, id -> new Object[] {id, id < 8_000 ? 0L : 1 + id % 1_000, id, id % 3});
+    }
+
+    /** All other keys have one row, and of those one in a hundred has a weight. */
+    private void loadWithARareKey(Long key, int rows) {
+        rig.load("audits", 10, id -> new Object[] {id, id, id});
+        rig.load("scans", 40_000, id -> {
+            boolean rare = id >= 7_777 && id < 7_777 + rows;
+            return new Object[] {id, rare ? key : Long.valueOf(id + 1), id, rare || id % 100 == 0 ? 1L : 0L};
+        });
+    }
+
+    private void assertFits(String graph) {
+        Plan plan = rig.plan(graph);
+        long estimated = estimate(plan);
+
+        long written = rig.migrate(plan).rowsWrittenByStore().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+
+        assertThat(estimated).as("the estimate of %,d rows", written).isBetween(written / 2, 2 * written);
+    }
+
+    private long estimate(Plan plan) {
+        return rig.forecast(plan, Observations.Traffic.NONE, DISK).estimate().rowsWritten();
+    }
+
+    private static String with(String query) {
+        return TABLES + "CREATE MATERIALIZED VIEW v AS " + query + ";";
+    }
+}
