@@ -13,10 +13,13 @@ import dev.shunt.testing.Postgres;
 import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -26,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of what no migration or COPY would let in. They are written by hand, as some hold what only earlier builds stored. */
 class RestoreIT {
@@ -94,9 +96,41 @@ class RestoreIT {
 
     @Test
     @Tag("long")
-    @ExpectedToFail("W7: a row of over 12 MiB, as defaults could make it in earlier builds, cannot be restored")
     void aRowThatDefaultsHaveMadeHugeComesBack() throws IOException {
         restore("CREATE TABLE t (id INT PRIMARY KEY, body TEXT);", "1\t" + "x".repeat(13 << 20) + "\n");
+    }
+
+    @Test
+    @Tag("long")
+    void soDoesTheLargestThatABackupCanHoldOnANodeThatHasRoomForIt() throws IOException, SQLException {
+        cluster.close();
+        folder = Files.createDirectory(folder.resolve("larger"));
+        cluster = LocalCluster.start(folder, 1, "--shards", "3", "--memory", "3g");
+        int length = 64 << 20;
+        restore(
+                "CREATE TABLE t (id INT PRIMARY KEY, body TEXT);",
+                "1\t" + "y".repeat(900_000) + "\n2\t" + "x".repeat(length + 500_000) + "\n");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly(List.of("2"));
+    }
+
+    @Test
+    void jsonOfAnyDepthAndNumbersThatSwellComeBackAndCanBeBackedUpAgain() throws IOException {
+        String deep = "{\"a\": [".repeat(30_000) + "]}".repeat(30_000);
+        String swelling = "[" + String.join(", ", Collections.nCopies(5_000, "1E-16000")) + "]";
+        String rows = "1\t" + deep + "\n2\t" + swelling + "\n";
+        restore("CREATE TABLE t (id INT PRIMARY KEY, tree JSONB);", rows);
+
+        Path again = folder.resolve("again");
+        LocalCluster.Result result = cluster.shunt("backup", again.toString());
+        assertThat(result.exit()).as(result.out() + result.err()).isZero();
+        var backup = new BackupFolder(again);
+        var lines = new HashSet<String>();
+        for (Manifest.Piece piece : backup.check().pieces()) {
+            new String(Zstd.decompress(backup.read(piece.file()), (int) piece.bytes()), UTF_8)
+                    .lines()
+                    .forEach(lines::add);
+        }
+        assertThat(lines.equals(rows.lines().collect(Collectors.toSet()))).isTrue();
     }
 
     private void restore(String graph, String rows) throws IOException {

@@ -14,6 +14,8 @@ import org.postgresql.copy.CopyIn;
  * commit, however long a frozen node has held it.
  */
 record LoadGate(String name, Map<String, String> columnLists) {
+    private static final int MESSAGE_BYTES = 4 << 20;
+
     static LoadGate of(Manifest manifest) {
         return new LoadGate(
                 "shunt_loading_" + manifest.id(),
@@ -41,7 +43,10 @@ record LoadGate(String name, Map<String, String> columnLists) {
                 .getCopyAPI()
                 .copyIn("COPY %s (%s) FROM STDIN%s"
                         .formatted(Jobs.quote(table), columnLists.get(table), beyondLimits ? " (RESTORE)" : ""));
-        copy.writeToCopy(text, start, end - start);
+        // A row may be longer than a message.
+        for (int at = start; at < end; at += Math.min(MESSAGE_BYTES, end - at)) {
+            copy.writeToCopy(text, at, Math.min(MESSAGE_BYTES, end - at));
+        }
         copy.endCopy();
     }
 }

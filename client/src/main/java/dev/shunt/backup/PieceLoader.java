@@ -64,13 +64,25 @@ final class PieceLoader implements Callable<Void> {
         byte[] text = Zstd.decompress(folder.read(piece.file()), Math.toIntExact(piece.bytes()));
         int start = 0;
         int rows = 0;
+        int rowStart = 0;
         for (int end = 1; end <= text.length; end++) {
-            if (text[end - 1] == '\n' && (++rows == BATCH_ROWS || end - start >= BATCH_BYTES || end == text.length)) {
+            if (text[end - 1] != '\n') {
+                continue;
+            }
+            // The largest rows leave no room for others in their file.
+            if (rows > 0 && end - rowStart >= BATCH_BYTES) {
+                send(piece.table(), text, start, rowStart);
+                progress.accept(rows);
+                start = rowStart;
+                rows = 0;
+            }
+            if (++rows == BATCH_ROWS || end - start >= BATCH_BYTES || end == text.length) {
                 send(piece.table(), text, start, end);
                 progress.accept(rows);
                 start = end;
                 rows = 0;
             }
+            rowStart = end;
         }
     }
 

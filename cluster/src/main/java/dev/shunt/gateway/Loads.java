@@ -145,7 +145,7 @@ final class Loads {
 
         @Override
         public void add(RowChange change) {
-            WriteSender.checkSize(change);
+            Write.checkSize(change, Write.MAX_RESTORED_ROW_BYTES);
             long hashes = Upload.MOST_HASHES + (listedReads.size() > 0 ? 2L * MOST_READS_LISTED : 0);
             long moreBytes = Long.BYTES * hashes + SLICES_IN_MEMORY * upload.sliceBytes() - chargedBytes;
             if (moreBytes > 0) {

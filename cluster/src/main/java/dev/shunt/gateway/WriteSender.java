@@ -119,10 +119,6 @@ final class WriteSender {
                 : outcome;
     }
 
-    static void checkSize(RowChange change) {
-        Write.checkSize(change, Write.MAX_RESTORED_ROW_BYTES);
-    }
-
     /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */
     private boolean isLoading(CommitPoint point) {
         try {
@@ -166,7 +162,8 @@ final class WriteSender {
         var blocks = new ArrayList<ChangeBlock>();
         var block = new ChangeBlock.Builder();
         for (RowChange change : changes) {
-            checkSize(change);
+            // A larger one, as only a restore writes, is in a load.
+            Write.checkSize(change, Write.MAX_ROW_BYTES);
             if (block.size() >= PIECE_BYTES) {
                 blocks.add(block.build());
                 block = new ChangeBlock.Builder();

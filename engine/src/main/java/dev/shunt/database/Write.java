@@ -24,8 +24,11 @@ public record Write(
     /** The most that one change's key and row may hold together. */
     public static final int MAX_ROW_BYTES = 2 << 20;
 
-    /** A stored row grows past that when its table gains columns with defaults, and a restore must still take it. */
-    public static final int MAX_RESTORED_ROW_BYTES = 12 << 20;
+    /**
+     * A stored row grows past that when its table gains columns with defaults, and a restore must still take it. It then
+     * travels in a load's file, which is one message between nodes. So did it when it was read for the backup.
+     */
+    public static final int MAX_RESTORED_ROW_BYTES = (65 << 20) - (16 << 10);
 
     /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
     public static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;

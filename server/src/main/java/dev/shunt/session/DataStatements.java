@@ -23,6 +23,9 @@ import dev.shunt.system.SystemSnapshot;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.StoredValues;
+import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -184,7 +187,14 @@ final class DataStatements {
 
     Result copyTo(Prepared statement, CopyFormat format, List<Object> parameters) {
         Result.Rows result = query(statement, parameters);
-        return new Result.CopyOut(new CopyFormatter(format, result.fields(), settings.timeZone()), result.rows());
+        Zone zone = settings.timeZone();
+        var formatter = new CopyFormatter(
+                format,
+                result.fields(),
+                transaction.readsBackup()
+                        ? value -> StoredValues.format(value, zone)
+                        : value -> ValueText.format(value, zone));
+        return new Result.CopyOut(formatter, result.rows());
     }
 
     /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */

@@ -26,8 +26,12 @@ final class ArrayText {
 
     static String format(ArrayValue array, Zone zone) {
         LongNumbers.reserveToPrint(array);
+        return format(array, element -> ValueText.format(element, zone));
+    }
+
+    static String format(ArrayValue array, Function<Object, String> elements) {
         return array.elements().stream()
-                .map(element -> element == null ? "NULL" : quoted(ValueText.format(element, zone)))
+                .map(element -> element == null ? "NULL" : quoted(elements.apply(element)))
                 .collect(Collectors.joining(",", "{", "}"));
     }
 

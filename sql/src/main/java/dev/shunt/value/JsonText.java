@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** Reads and prints JSON. */
 public final class JsonText {
-    /** Nodes are walked by recursion. */
+    /** Functions walk nodes by recursion. */
     static final int MAX_DEPTH = 500;
 
     private static final String CONTROLS = "\b\f\n\r\t";
@@ -85,37 +85,42 @@ public final class JsonText {
 
     static String format(Object node) {
         LongNumbers.reserveToPrint(node);
-        var out = new StringBuilder();
-        append(out, node);
-        return out.toString();
+        return print(node, BigDecimal::toPlainString);
     }
 
-    /** One frame for each level, so that whatever could be stored can be printed. */
-    private static void append(StringBuilder out, Object node) {
-        String separator = "";
-        switch (node) {
-            case null -> out.append("null");
-            case String text -> out.append(quoted(text));
-            case BigDecimal number -> out.append(number.toPlainString());
-            case List<?> elements -> {
-                out.append('[');
-                for (Object element : elements) {
-                    append(out.append(separator), element);
-                    separator = ", ";
+    /** Without the limit on long numbers, as it gives those an exponent. */
+    static String formatStored(Object node) {
+        return print(node, NumberText::formatStored);
+    }
+
+    private static String print(Object root, Function<BigDecimal, String> numbers) {
+        var out = new StringBuilder();
+        JsonWalk.over(root, new JsonWalk() {
+            @Override
+            public void node(Object node) {
+                switch (node) {
+                    case String text -> out.append(quoted(text));
+                    case BigDecimal number -> out.append(numbers.apply(number));
+                    case List<?> _ -> out.append('[');
+                    case Map<?, ?> _ -> out.append('{');
+                    case null, default -> out.append(node);
                 }
-                out.append(']');
             }
-            case Map<?, ?> members -> {
-                out.append('{');
-                for (Map.Entry<?, ?> member : members.entrySet()) {
-                    append(out.append(separator), member.getKey());
-                    append(out.append(": "), member.getValue());
-                    separator = ", ";
+
+            @Override
+            public void part(String key, boolean first) {
+                out.append(first ? "" : ", ");
+                if (key != null) {
+                    out.append(quoted(key)).append(": ");
                 }
-                out.append('}');
             }
-            case Object truth -> out.append(truth);
-        }
+
+            @Override
+            public void end(Object container) {
+                out.append(container instanceof List ? ']' : '}');
+            }
+        });
+        return out.toString();
     }
 
     private static <T> T read(String text, Reading<T> reading) {
@@ -139,22 +144,27 @@ public final class JsonText {
 
     private static Object node(JsonParser parser, Function<String, BigDecimal> number, PartCounter nodes)
             throws IOException {
-        nodes.count();
+        var tree = new JsonBuilder();
+        for (JsonToken token = parser.currentToken(); ; token = parser.nextValue()) {
+            if (token.isStructEnd()) {
+                tree.end();
+            } else {
+                nodes.count();
+                String key = tree.isInObject() ? storable(parser.currentName()) : null;
+                if (token.isStructStart()) {
+                    tree.begin(key, token == JsonToken.START_OBJECT, JsonBuilder.UNKNOWN_SIZE);
+                } else {
+                    tree.add(key, scalar(parser, number));
+                }
+            }
+            if (tree.isDone()) {
+                return tree.root();
+            }
+        }
+    }
+
+    private static Object scalar(JsonParser parser, Function<String, BigDecimal> number) throws IOException {
         JsonToken token = parser.currentToken();
-        if (token == JsonToken.START_ARRAY) {
-            var elements = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(node(parser, number, nodes));
-            }
-            return elements;
-        }
-        if (token == JsonToken.START_OBJECT) {
-            Map<String, Object> members = Jsonb.newObject();
-            while (parser.nextValue() != JsonToken.END_OBJECT) {
-                members.put(storable(parser.currentName()), node(parser, number, nodes));
-            }
-            return members;
-        }
         if (token.isNumeric()) {
             return number.apply(parser.getText());
         }

@@ -22,6 +22,8 @@ public record Jsonb(Object node) implements Datum {
     private static final int BOOLEAN = 6;
     private static final int ARRAY = 7;
     private static final int OBJECT = 8;
+    /** Never stored. */
+    private static final int END = -1;
 
     private static final Comparator<String> SHORTER_FIRST = Comparator.<String>comparingInt(
                     key -> key.getBytes(StandardCharsets.UTF_8).length)
@@ -65,45 +67,80 @@ public record Jsonb(Object node) implements Datum {
         return JsonText.format(node);
     }
 
-    private static void writeNode(ByteWriter out, Object node, BiConsumer<ByteWriter, Object> scalar) {
-        switch (node) {
-            case null -> out.writeByte(NULL);
-            case List<?> elements -> {
-                out.writeByte(ARRAY);
-                scalar.accept(out, (long) elements.size());
-                elements.forEach(element -> writeNode(out, element, scalar));
+    /** Lists and maps would compare themselves by recursion. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Jsonb json && (this == other || flattened().equals(json.flattened()));
+    }
+
+    @Override
+    public int hashCode() {
+        return flattened().hashCode();
+    }
+
+    /** The keys and scalars in order, with a tag for the start of each array and object, and one for its end. */
+    private List<Object> flattened() {
+        var parts = new ArrayList<>();
+        JsonWalk.over(node, new JsonWalk() {
+            @Override
+            public void node(Object part) {
+                parts.add(part instanceof List ? (Object) ARRAY : part instanceof Map ? (Object) OBJECT : part);
             }
-            case Map<?, ?> members -> {
-                out.writeByte(OBJECT);
-                scalar.accept(out, (long) members.size());
-                members.forEach((key, value) -> {
+
+            @Override
+            public void part(String key, boolean first) {
+                if (key != null) {
+                    parts.add(key);
+                }
+            }
+
+            @Override
+            public void end(Object container) {
+                parts.add(END);
+            }
+        });
+        return parts;
+    }
+
+    private static void writeNode(ByteWriter out, Object root, BiConsumer<ByteWriter, Object> scalar) {
+        JsonWalk.over(root, new JsonWalk() {
+            @Override
+            public void node(Object node) {
+                switch (node) {
+                    case null -> out.writeByte(NULL);
+                    case List<?> elements -> write(ARRAY, (long) elements.size());
+                    case Map<?, ?> members -> write(OBJECT, (long) members.size());
+                    case Object value ->
+                        write(value instanceof String ? STRING : value instanceof Boolean ? BOOLEAN : NUMBER, value);
+                }
+            }
+
+            @Override
+            public void part(String key, boolean first) {
+                if (key != null) {
                     scalar.accept(out, key);
-                    writeNode(out, value, scalar);
-                });
+                }
             }
-            case Object value -> {
-                out.writeByte(value instanceof String ? STRING : value instanceof Boolean ? BOOLEAN : NUMBER);
+
+            private void write(int tag, Object value) {
+                out.writeByte(tag);
                 scalar.accept(out, value);
             }
-        }
+        });
     }
 
     private static Object readNode(ByteReader in, Function<ByteReader, Object> scalar) {
-        int tag = in.readByte();
-        if (tag == ARRAY) {
-            var elements = new ArrayList<>();
-            for (long left = (Long) scalar.apply(in); left > 0; left--) {
-                elements.add(readNode(in, scalar));
+        var tree = new JsonBuilder();
+        do {
+            String key = tree.isInObject() ? (String) scalar.apply(in) : null;
+            int tag = in.readByte();
+            if (tag == ARRAY || tag == OBJECT) {
+                tree.begin(key, tag == OBJECT, (Long) scalar.apply(in));
+            } else {
+                tree.add(key, tag == NULL ? null : tag == WHOLE_AND_EMPTY ? List.of() : scalar.apply(in));
             }
-            return elements;
-        }
-        if (tag == OBJECT) {
-            Map<String, Object> members = newObject();
-            for (long left = (Long) scalar.apply(in); left > 0; left--) {
-                members.put((String) scalar.apply(in), readNode(in, scalar));
-            }
-            return members;
-        }
-        return tag == NULL ? null : tag == WHOLE_AND_EMPTY ? List.of() : scalar.apply(in);
+            tree.endFull();
+        } while (!tree.isDone());
+        return tree.root();
     }
 }

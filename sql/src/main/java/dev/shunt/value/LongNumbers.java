@@ -1,14 +1,10 @@
 package dev.shunt.value;
 
 import java.math.BigDecimal;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 
 /** A number such as {@code 1e-16000} takes a few bytes until it is printed, and an array or a JSONB can hold a million. */
 public final class LongNumbers {
-    private static final int ORDINARY_DIGITS = 64;
+    static final int ORDINARY_DIGITS = 64;
     private static final int MOST_PRINTED_DIGITS = 16 << 20;
 
     private LongNumbers() {}
@@ -31,26 +27,15 @@ public final class LongNumbers {
         }
     }
 
-    /** One frame for each level, as in printing. */
     private static long digitsIn(Object value) {
-        if (value instanceof BigDecimal number) {
-            int digits = Math.max(number.precision(), number.scale());
-            return digits > ORDINARY_DIGITS ? digits : 0;
+        if (value instanceof ArrayValue array) {
+            return array.elements().stream().mapToLong(LongNumbers::digitsIn).sum();
         }
-        long digits = 0;
-        for (Object part : partsOf(value)) {
-            digits += digitsIn(part);
-        }
-        return digits;
-    }
-
-    private static Collection<?> partsOf(Object value) {
-        return switch (value) {
-            case ArrayValue array -> array.elements();
-            case Jsonb json -> Collections.singleton(json.node());
-            case List<?> nodes -> nodes;
-            case Map<?, ?> members -> members.values();
-            case null, default -> List.of();
-        };
+        long[] sum = {0};
+        JsonWalk.over(value instanceof Jsonb json ? json.node() : value, node -> {
+            int digits = node instanceof BigDecimal number ? Math.max(number.precision(), number.scale()) : 0;
+            sum[0] += digits > ORDINARY_DIGITS ? digits : 0;
+        });
+        return sum[0];
     }
 }

@@ -44,10 +44,22 @@ public final class LongValues {
             case PaddedText text -> heapBytes(text.padded());
             case ArrayValue array -> heapBytesOfAll(array.elements());
             case Jsonb json -> heapBytes(json.node());
-            case List<?> nodes -> heapBytesOfAll(nodes);
-            case Map<?, ?> members -> heapBytesOfAll(members.keySet()) + heapBytesOfAll(members.values());
+            case List<?> _, Map<?, ?> _ -> heapBytesOfNodes(value);
             default -> OBJECT_BYTES;
         };
+    }
+
+    private static long heapBytesOfNodes(Object root) {
+        long[] bytes = {0};
+        JsonWalk.over(
+                root,
+                node -> bytes[0] += switch (node) {
+                    case List<?> elements -> OBJECT_BYTES + (long) Integer.BYTES * elements.size();
+                    case Map<?, ?> members ->
+                        heapBytesOfAll(members.keySet()) + OBJECT_BYTES + (long) Integer.BYTES * members.size();
+                    case null, default -> heapBytes(node);
+                });
+        return bytes[0];
     }
 
     /** About how much of the heap the values take, the ordinary included. */

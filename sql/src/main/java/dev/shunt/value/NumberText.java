@@ -82,6 +82,13 @@ final class NumberText {
                 : parseNumeric(text);
     }
 
+    /** A long run of zeros after the point becomes an exponent, if {@link #parseNumeric} takes that back. */
+    static String formatStored(BigDecimal number) {
+        return number.scale() > LongNumbers.ORDINARY_DIGITS && number.scale() <= Numerics.MAX_SCALE
+                ? number.toString()
+                : number.toPlainString();
+    }
+
     static double parseDouble(String text) {
         return parseFloating(text, Type.DOUBLE);
     }

@@ -40,7 +40,17 @@ public final class StoredValues {
         return 0;
     }
 
-    /** Reads back what {@link ValueText#format} gave for a stored value, without the limits on new ones. */
+    /** For a backup. A number such as {@code 1e-16000} keeps its exponent, so the text is never far longer than the value. */
+    public static String format(Object value, Zone zone) {
+        return switch (value) {
+            case BigDecimal number -> NumberText.formatStored(number);
+            case Jsonb json -> JsonText.formatStored(json.node());
+            case ArrayValue array -> ArrayText.format(array, element -> format(element, zone));
+            case null, default -> ValueText.format(value, zone);
+        };
+    }
+
+    /** Reads back what {@link #format} or {@link ValueText#format} gave for a stored value, without the limits on new ones. */
     public static Object parse(String text, Type type, Zone zone) {
         if (text == null) {
             return null;
@@ -65,7 +75,7 @@ public final class StoredValues {
         }
     }
 
-    /** Nodes are walked by recursion, so a row that is nested ever deeper could at last not be read at all. */
+    /** Functions walk nodes by recursion, so they would at last fail on a row that is nested ever deeper. */
     private static long checkedDigits(Object node, int depth) {
         if ((node instanceof Map<?, ?> members ? members.values() : node) instanceof Collection<?> children) {
             if (depth == JsonText.MAX_DEPTH) {

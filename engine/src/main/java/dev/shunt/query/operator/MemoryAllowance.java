@@ -5,7 +5,9 @@ import dev.shunt.value.Jsonb;
 import dev.shunt.value.PaddedText;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.StoredValues;
 import dev.shunt.value.Supervision;
+import dev.shunt.value.Zone;
 import java.math.BigDecimal;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -125,7 +127,7 @@ public final class MemoryAllowance {
                                 .sum();
             case PaddedText text -> 16 + sizeOfValue(text.padded());
             // Its nodes take several times what their text does.
-            case Jsonb json -> 4 * sizeOfValue(json.toString());
+            case Jsonb json -> 4 * sizeOfValue(StoredValues.format(json, Zone.UTC));
             default -> 32;
         };
     }

@@ -24,7 +24,7 @@ import java.util.Objects;
  * from the old one, converted, where the new is NULL. A write fills only the new, so no row has it in both.
  */
 final class Slots {
-    /** With the 2 MiB that a row may have when it is written, this is within what a restore takes. */
+    /** With the 2 MiB that a row may have when it is written, the smallest node can still restore it. */
     private static final long MAX_DEFAULT_BYTES = 9 << 20;
 
     private final Writable before;

@@ -4,11 +4,10 @@ import dev.shunt.algebra.Field;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.ValueText;
-import dev.shunt.value.Zone;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Writes the lines of COPY TO STDOUT, each with its line break. */
 public final class CopyFormatter {
@@ -16,12 +15,13 @@ public final class CopyFormatter {
     private static final String CONTROL_LETTERS = "bfnrtv";
 
     private final CopyFormat format;
-    private final Zone zone;
+    private final Function<Object, String> values;
     private final List<String> names;
     private final BitSet alwaysQuoted = new BitSet();
 
-    public CopyFormatter(CopyFormat format, List<Field> fields, Zone zone) {
-        this.zone = zone;
+    /** {@code values} gives the text of each that is not NULL. */
+    public CopyFormatter(CopyFormat format, List<Field> fields, Function<Object, String> values) {
+        this.values = values;
         this.format = format;
         this.names = fields.stream().map(Field::name).toList();
         for (String name : format.forceQuote()) {
@@ -56,9 +56,9 @@ public final class CopyFormatter {
             if (row[i] == null) {
                 line.append(format.nullText());
             } else if (format.csv()) {
-                appendCsv(line, ValueText.format(row[i], zone), quoted.get(i));
+                appendCsv(line, values.apply(row[i]), quoted.get(i));
             } else {
-                appendEscaped(line, ValueText.format(row[i], zone));
+                appendEscaped(line, values.apply(row[i]));
             }
         }
         return line.append('\n').toString();

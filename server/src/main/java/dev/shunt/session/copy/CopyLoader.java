@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 public final class CopyLoader {
     private static final int MAX_LINE_BYTES = 16 << 20;
     /** With its escapes, the text of a row can be many times as long as the row. */
-    private static final int MAX_RESTORED_LINE_BYTES = 64 << 20;
+    private static final int MAX_RESTORED_LINE_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 1 << 30);
 
     private record Target(int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull) {}
 

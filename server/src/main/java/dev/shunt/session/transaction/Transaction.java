@@ -46,6 +46,7 @@ public final class Transaction {
 
     private Isolation isolation = Isolation.READ_COMMITTED;
     private boolean readOnly;
+    private boolean readsBackup;
     private WriteBuffer buffer;
     private final CountedRows counted;
     private boolean lastLoadMiscounted;
@@ -99,6 +100,11 @@ public final class Transaction {
         }
         setModes(Isolation.REPEATABLE_READ, true);
         held = cancellation.interruptibly(() -> database.backupPart(backupPart));
+        readsBackup = true;
+    }
+
+    public boolean readsBackup() {
+        return readsBackup;
     }
 
     /** Whether discarding it would lose nothing that a statement has done. */
@@ -286,11 +292,16 @@ public final class Transaction {
 
     public void write(RowChange change) {
         Write.checkSize(change, Write.MAX_ROW_BYTES);
-        restore(change);
+        add(change);
     }
 
-    /** Writes a row of a backup, which may be larger than a new one. */
+    /** Writes a row of a backup, which may be larger than a new one. It is copied several times on its way to a file. */
     public void restore(RowChange change) {
+        makeRoom(change.row().length);
+        add(change);
+    }
+
+    private void add(RowChange change) {
         Supervision.nextRow();
         cancellation.check();
         buffer.add(change);
@@ -402,6 +413,7 @@ public final class Transaction {
     }
 
     public void discard() {
+        readsBackup = false;
         try {
             releaseSnapshots();
         } finally {
