@@ -17,7 +17,6 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.health.Resource;
 import dev.shunt.load.LoadFiles;
-import dev.shunt.log.LogRecovery;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -88,7 +87,7 @@ public final class Gateway implements Database, Worker.Readers {
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
-        outages = new Outages(new LogRecovery(transport), shape);
+        outages = new Outages(transport, shape);
     }
 
     public boolean isInTouch() {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.log.raft.LogMessages;
+import dev.shunt.log.trust.Floor;
 import dev.shunt.log.trust.LogReport;
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.testing.Switchboard;
@@ -70,6 +71,12 @@ final class LogRig implements AutoCloseable {
 
     RatisLog log(int node) {
         return running.get(node).log();
+    }
+
+    CompletableFuture<Void> vouchAsAnEarlierReleaseDid(int node) {
+        Floor floor =
+                Floor.assuming(stalemateSeenBy(node).orElseThrow().survivors().values());
+        return running.get(node).transport().call(new NodeId(node), LogMessages.VOUCH, floor);
     }
 
     LogRecovery recovery(int node) {

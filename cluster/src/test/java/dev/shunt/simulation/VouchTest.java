@@ -8,7 +8,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.simulation.model.Definition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VouchTest {
     @Test
@@ -29,25 +28,42 @@ class VouchTest {
 
     @Test
     void aVouchFinishesAnUpgradeThatTheSurvivorsAllHaveBeforeAnyGenerationStarts() {
-        assertNoGenerationIsUsedAgainAtTheFirstLevel(2);
+        Rehearsal rehearsal = vouchedForAtTheFirstLevel(2, 2);
+        assertTheNextGenerationIsUnused(rehearsal);
     }
 
     @Test
-    @ExpectedToFail("Wrong vouch: generations are used again while a survivor runs a release of feature level 1")
-    void norIsAGenerationUsedAgainInTheMiddleOfAnUpgrade() {
-        assertNoGenerationIsUsedAgainAtTheFirstLevel(1);
+    void alsoIfAMissingNodeReturnsWithTheEarlierReleaseJustThen() {
+        Rehearsal rehearsal = vouchedForAtTheFirstLevel(2, 3);
+        assertTheNextGenerationIsUnused(rehearsal);
     }
 
-    private static void assertNoGenerationIsUsedAgainAtTheFirstLevel(int upgraded) {
+    @Test
+    void norIsAGenerationUsedAgainInTheMiddleOfAnUpgrade() {
+        Rehearsal rehearsal = vouchedForAtTheFirstLevel(1, 2);
+        SimulatedCluster cluster = rehearsal.cluster;
+        long before = cluster.state().generation().number();
+        rehearsal.world.runFor(ofMinutes(2));
+        assertThat(cluster.state().generation().number()).isEqualTo(before);
+
+        cluster.upgraded.add(cluster.nodes().get(1));
+        assertTheNextGenerationIsUnused(rehearsal);
+    }
+
+    private static Rehearsal vouchedForAtTheFirstLevel(int upgraded, int revived) {
         var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;
         cluster.upgraded.addAll(cluster.nodes().subList(0, upgraded));
         cluster.nodes().forEach(cluster::cutPower);
         rehearsal.world.runFor(ofMinutes(1));
-        long before = cluster.state().generation().number();
         cluster.log.skipTerms();
-        cluster.nodes().subList(0, 2).forEach(cluster::revive);
+        cluster.nodes().subList(0, revived).forEach(cluster::revive);
+        return rehearsal;
+    }
 
+    private static void assertTheNextGenerationIsUnused(Rehearsal rehearsal) {
+        SimulatedCluster cluster = rehearsal.cluster;
+        long before = cluster.state().generation().number();
         rehearsal.world.runUntil(
                 "a generation",
                 Calm.PATIENCE,

@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.command;
 
+import static dev.shunt.log.ReplicatedLog.LEVEL_THAT_SKIPS_GENERATIONS;
+
 import dev.shunt.admin.MembershipApi.NodeLevel;
 import dev.shunt.admin.MembershipApi.Upgrade;
 import dev.shunt.admin.MembershipApi.UpgradeReply;
@@ -28,14 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class Upgrades {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
 
-    private static final int LEVEL_THAT_SKIPS_GENERATIONS = 2;
-
     private final LeaderTerm term;
     private final Roster roster;
     private final SemanticsKeeper semantics;
     private boolean raising;
     private boolean heldBack;
-    private boolean survivorIsTooOld;
 
     public Upgrades(LeaderTerm term, Roster roster, SemanticsKeeper semantics) {
         this.term = term;
@@ -59,8 +58,7 @@ public final class Upgrades {
 
     /** After a vouch, a generation at the first level may have the number of one in a history that was given up. */
     public boolean holdsGenerationsBack() {
-        return !survivorIsTooOld
-                && term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
+        return term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
                 && term.shape().featureLevel() < LEVEL_THAT_SKIPS_GENERATIONS;
     }
 
@@ -95,16 +93,17 @@ public final class Upgrades {
                 : Membership.record(term, shape.atFeatureLevel(Format.featureLevel()));
     }
 
-    /** Nor are the nodes that a vouch found missing. */
+    /**
+     * Nor are the nodes that a vouch found missing, and one that returns with the earlier release stops. The level must not
+     * stop so many voters that the log does, so until enough are upgraded no generation starts.
+     */
     private CompletableFuture<Void> raiseAfterVouch(ClusterShape shape, List<NodeLevel> nodes) {
-        survivorIsTooOld = nodes.stream()
-                .flatMap(node -> node.supports().stream())
-                .anyMatch(level -> level < LEVEL_THAT_SKIPS_GENERATIONS);
         Set<NodeId> voters = term.log().voters();
-        long answered = nodes.stream()
-                .filter(node -> node.supports().isPresent() && voters.contains(new NodeId(node.node())))
+        long upgraded = nodes.stream()
+                .filter(node -> voters.contains(new NodeId(node.node())))
+                .filter(node -> node.supports().orElse(0) >= LEVEL_THAT_SKIPS_GENERATIONS)
                 .count();
-        if (survivorIsTooOld || 2 * answered <= voters.size()) {
+        if (2 * upgraded <= voters.size()) {
             return CompletableFuture.completedFuture(null);
         }
         LOG.warn("finishing the upgrade to feature level {}, which a vouch needs", LEVEL_THAT_SKIPS_GENERATIONS);
