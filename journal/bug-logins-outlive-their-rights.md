@@ -17,4 +17,14 @@ again. A new password ended no login. A dropped user read on in an open `REPEATA
 **Cost.** A new password ends that user's other connections and console logins within a second, with `28000`. Pools must reconnect.
 A `vouch` waits up to two seconds more for nodes that are silent.
 
-**Still open.** If no node that answers has saved the change, their disks are the same as if it had never been made. Only refusing every `vouch` would stop that one.
+## When no node that answers knows of the drop
+A vouch needs a majority of the voters, and a change of users was on a majority. So only a survivor whose disk was emptied or put back can hide one.
+
+**An emptied disk** shows. A node now says that it has saved no users, where it gave those of a new cluster. If another node is empty or missing too, no password is
+enough: the operator restarts a node with `--allow-first-password`, which a former admin cannot. Test: `DroppedAdminIT.sheIsStoppedThoughNoSurvivorKnowsOfIt`.
+That restart is the cost. The nodes are now asked at feature level 1 too.
+
+**Still open: a disk that was put back.** Take two histories. In one, she is dropped on nodes 0 and 1, node 0 dies, and node 1 is put back. In the other nobody is dropped,
+and node 0 dies in a power cut. The survivors' disks are the same byte for byte, so whatever they decide from them and her password, they decide in both.
+The second is the ordinary case for a vouch, which any admin may give. To stop the first, no password could ever be enough for a vouch.
+`DroppedAdminIT` has the case, as expected to fail.

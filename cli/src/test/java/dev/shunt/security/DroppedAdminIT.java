@@ -1,6 +1,7 @@
 package dev.shunt.security;
 
 import static dev.shunt.testing.Eventually.eventually;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -52,6 +53,7 @@ class DroppedAdminIT {
         execute("CREATE USER %s PASSWORD '%s' ROLE admin".formatted(ADMIN, SECRET));
         eventually(() -> assertThat(savedUsers(1)).contains(ADMIN));
         eventually(() -> assertThat(savedUsers(2)).contains(ADMIN));
+        Files.copy(folder.resolve("node-1/users"), folder.resolve("users-before"));
         cluster.kill(2);
         cluster.awaitServing(1);
         eventually(() ->
@@ -72,9 +74,28 @@ class DroppedAdminIT {
     }
 
     @Test
-    @ExpectedToFail("H4: a dropped admin can vouch if every node that knew of that is gone or has lost its disk")
     void sheIsStoppedThoughNoSurvivorKnowsOfIt() throws IOException {
         Files.move(folder.resolve("node-1"), folder.resolve("lost"));
+        assertThat(vouchOnceBothAreUp()).contains("has been dropped");
+
+        cluster.kill(2);
+        cluster.start(2, "--allow-first-password");
+        eventually(() -> assertThat(cluster.run(
+                                cluster.environment(cluster.password()),
+                                SecuredCluster.LAUNCHER,
+                                "vouch",
+                                "--yes",
+                                "--url",
+                                cluster.url("shunt").replaceFirst("@.*/", "@127.0.0.1:" + cluster.port(2) + "/"))
+                        .exit())
+                .isZero());
+    }
+
+    @Test
+    @ExpectedToFail(
+            "H4: a dropped admin can vouch if every node that knew of that is gone or has an old copy of its disk")
+    void andThoughASurvivorHasBeenPutBackToBeforeIt() throws IOException {
+        Files.move(folder.resolve("users-before"), folder.resolve("node-1/users"), REPLACE_EXISTING);
         assertThat(vouchOnceBothAreUp()).contains("has been dropped");
     }
 

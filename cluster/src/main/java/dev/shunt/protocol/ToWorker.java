@@ -49,7 +49,10 @@ public interface ToWorker {
 
     /** The users that the node has on its disk. */
     @Since(2)
-    Endpoint<Void, Users> SAVED_USERS = new Endpoint<>("saved-users", Void.class, Users.class);
+    Endpoint<Void, UsersOnDisk> SAVED_USERS = new Endpoint<>("saved-users", Void.class, UsersOnDisk.class);
+
+    /** An empty disk has none, and cannot say that nobody was dropped. */
+    record UsersOnDisk(Optional<Users> users) {}
 
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);

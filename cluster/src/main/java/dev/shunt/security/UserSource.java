@@ -13,7 +13,7 @@ public interface UserSource {
     /** Waits until a coordinator has told the users at most {@code age} ago, or throws CLUSTER_UNAVAILABLE. */
     default void confirm(Duration age, Duration patience) {}
 
-    /** The newest that this node or any that answers remembers, for when there is no coordinator to ask. May block. */
+    /** The newest that this node or any that answers remembers, for when there is no coordinator to ask. May block, and throws if too few remember any. */
     default Users newestAmongNodes() {
         return noOlderThan(Duration.ZERO);
     }

@@ -221,7 +221,7 @@ public final class Node {
 
             @Override
             public Users newestAmongNodes() {
-                return users.newestAmongNodes().withFirstPassword();
+                return users.newestRemembered().withFirstPassword();
             }
         };
     }

@@ -3,11 +3,13 @@ package dev.shunt.node;
 import dev.shunt.gateway.Gateway;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.UsersOnDisk;
 import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,8 +34,6 @@ final class SavedUsers implements UserSource {
     /** Longer than a vouch gives a node to count as a survivor. */
     private static final Duration PEER_PATIENCE = Duration.ofSeconds(2);
 
-    private static final int LEVEL_WITH_SAVED_USERS = 2;
-
     private final Gateway gateway;
     private final Transport transport;
     private final Supplier<ClusterShape> shape;
@@ -52,8 +52,7 @@ final class SavedUsers implements UserSource {
         this.loop = loop;
         startedAt = loop.now();
         saved = folder.users();
-        transport.serve(
-                ToWorker.SAVED_USERS, (_, _) -> CompletableFuture.completedFuture(saved.orElse(Users.AT_FIRST)));
+        transport.serve(ToWorker.SAVED_USERS, (_, _) -> CompletableFuture.completedFuture(new UsersOnDisk(saved)));
     }
 
     void start() {
@@ -76,21 +75,47 @@ final class SavedUsers implements UserSource {
         gateway.users().confirm(age, patience);
     }
 
+    /** The voters that a vouch needs meet every majority, so one of them has seen each change, unless its disk has gone. */
     @Override
     public Users newestAmongNodes() {
-        Users own = noOlderThan(Duration.ZERO);
-        if (shape.get().featureLevel() < LEVEL_WITH_SAVED_USERS) {
-            return own;
+        List<Optional<UsersOnDisk>> answers = askAll();
+        boolean emptied = answers.contains(Optional.of(new UsersOnDisk(Optional.empty())));
+        if (emptied && answers.size() - usersIn(answers).size() > 1 && !gateway.isInTouch()) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION,
+                    "too few nodes have kept their disks to tell whether this user has been dropped;"
+                            + " restart this node with --allow-first-password, and try again");
         }
-        List<CompletableFuture<Users>> answers = shape.get().nodes().stream()
+        return newestOf(answers);
+    }
+
+    /** For a node that was started so as to let its operator in, whatever the others may have forgotten. */
+    Users newestRemembered() {
+        return newestOf(askAll());
+    }
+
+    /** A vouch needs survivors that support this, so it is asked at every feature level. */
+    private List<Optional<UsersOnDisk>> askAll() {
+        List<CompletableFuture<Optional<UsersOnDisk>>> answers = shape.get().nodes().stream()
                 .map(node -> transport
                         .call(node, ToWorker.SAVED_USERS, null)
-                        .completeOnTimeout(own, PEER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                        .exceptionally(_ -> own))
+                        .orTimeout(PEER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                        .handle((answer, _) -> Optional.ofNullable(answer)))
                 .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    private Users newestOf(List<Optional<UsersOnDisk>> answers) {
+        return usersIn(answers).stream()
+                .reduce(
+                        noOlderThan(Duration.ZERO),
+                        (newest, other) -> other.version() > newest.version() ? other : newest);
+    }
+
+    private static List<Users> usersIn(List<Optional<UsersOnDisk>> answers) {
         return answers.stream()
-                .map(CompletableFuture::join)
-                .reduce(own, (newest, other) -> other.version() > newest.version() ? other : newest);
+                .flatMap(answer -> answer.flatMap(UsersOnDisk::users).stream())
+                .toList();
     }
 
     private void save() {
