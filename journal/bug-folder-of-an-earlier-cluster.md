@@ -19,9 +19,23 @@ greet each other, so no vote, append, shape or replica passes between two foundi
 **Cost.** The greeting has one more message each way, which earlier releases ignore. A folder has two more files. A cluster that this release
 founded refuses nodes of `40f579d`. An empty node joins up to 2 s later while others are down.
 
-**What it cannot do.** Clusters that an earlier release founded have no name, and keep none, since an old disk of such a cluster must still be let in.
-They are told from every cluster founded since, but not from each other.
-
 **What the fix broke.** An empty node learned the name only from the nodes that it called. If all in its `--peers` had been replaced, it waited for ever, and after a power
 cut so did the cluster. A caller now tells its founding to a node that has none. A founder takes no notice of callers that it was not told of.
 Tests: `NettyTransportTest.anEmptyNodeHears…` and `FoundingDiscoveryTest.norNodesThatWereAddedToIt`.
+
+## Clusters that an earlier release founded
+They had no name, so two of them were still not told apart. Now each takes one at feature level 2, when no node of that release can take part any more (`LateNaming`).
+
+- Every node saves a token, and still admits unnamed folders. The name is the tokens of all nodes. So no node is shut out, wherever a crash falls.
+- From then on an unnamed folder is either an old disk or another cluster's, and an empty one is safe in place of both. A node that starts with one first calls its peers.
+  If most have a late name, it sets its data aside, and catches up.
+
+**Tests.** `FoundedAgainIT.norDoesItOverwrite…`, and the last cases of `FoundingDiscoveryTest`.
+
+**Cost.** One endpoint, and one more form of the greeting, at level 2. Until it has a name, a node starts up to 2 s later if its peers are silent.
+A disk from before the upgrade is copied anew. If too few peers are up when it starts, or there is only one, it is refused until it is restarted or emptied.
+
+**Still open.** Until `upgrade --finish` the folders must stay such that the earlier release can run on them, and join. That release greets with nothing but the cluster's
+name, its shards and its founders, and takes a leader's entries by term and index alone. So no later release can protect a node that runs it, or refuse such a node
+without refusing its own. Nodes of this release could compare their histories of migrations, but those are trimmed, and differ after a vouch. That was not built.
+Nor is a cluster named while one of its nodes is down and not drained. `FoundingDiscoveryTest` has a case that is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -59,6 +60,57 @@ class FoundedAgainIT {
                 Postgres.execute(connection, "FLUSH");
                 assertThat(Postgres.query(connection, "TABLE note")).containsExactly(List.of("current"));
             }
+        }
+    }
+
+    @Test
+    void norDoesItOverwriteAClusterThatAnEarlierReleaseFoundedToo(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 3)) {
+            write(cluster, "earlier");
+            stopAndForgetTheName(cluster);
+            Path data = cluster.folderOf(0).getParent();
+            Path earlier = Files.move(data, folder.resolve("earlier"));
+            String layout = Files.readString(earlier.resolve("cluster.json"));
+            Files.writeString(Files.createDirectory(data).resolve("cluster.json"), layout.replace("true", "false"));
+            cluster.up();
+            write(cluster, "current");
+            stopAndForgetTheName(cluster);
+
+            cluster.up();
+            for (int node = 0; node < 3; node++) {
+                Path saved = cluster.folderOf(node).resolve("founding");
+                eventually(() -> assertThat(saved).content().contains("known "));
+            }
+            List<String> command = cluster.commandOf(2);
+            ProcessHandle last = ProcessHandle.of(cluster.pid(2)).orElseThrow();
+            last.destroyForcibly();
+            last.onExit().join();
+            Files.move(cluster.folderOf(2), folder.resolve("lost"));
+            Files.move(earlier.resolve("node-2"), cluster.folderOf(2));
+            Process returned = cluster.startByHand(2, command);
+            try {
+                eventually(() -> assertThat(notesAt(cluster, 2)).containsExactly(List.of("current")));
+                assertThat(cluster.folderOf(2)).isDirectoryRecursivelyContaining("glob:**/unidentified-*/log");
+            } finally {
+                returned.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    /** Leaves the folders as an earlier release would have. */
+    private static void stopAndForgetTheName(LocalCluster cluster) throws IOException {
+        cluster.close();
+        for (int node = 0; node < 3; node++) {
+            Files.delete(cluster.folderOf(node).resolve("founding"));
+            Files.delete(cluster.folderOf(node).resolve("founding.copy"));
+        }
+    }
+
+    private static List<List<String>> notesAt(LocalCluster cluster, int node) {
+        try (Connection connection = cluster.connect(node)) {
+            return Postgres.query(connection, "TABLE note");
+        } catch (SQLException e) {
+            throw new AssertionError(e);
         }
     }
 

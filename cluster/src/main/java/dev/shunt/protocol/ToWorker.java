@@ -47,6 +47,10 @@ public interface ToWorker {
     @Since(2)
     Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
+    /** The text of the one that the node has on its disk. */
+    @Since(2)
+    Endpoint<Void, String> FOUNDING = new Endpoint<>("founding", Void.class, String.class);
+
     /** The users that the node has on its disk. */
     @Since(2)
     Endpoint<Void, UsersOnDisk> SAVED_USERS = new Endpoint<>("saved-users", Void.class, UsersOnDisk.class);

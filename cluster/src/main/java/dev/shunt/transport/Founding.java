@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /**
  * Which founding a node belongs to. A cluster that is founded again has the same name and addresses, so only this tells
@@ -21,6 +22,11 @@ public sealed interface Founding {
     /** Whether two nodes may exchange messages. */
     boolean admits(Founding other);
 
+    /** Whether its cluster was founded by an earlier release, and is yet to be named. */
+    default boolean lacksName() {
+        return equals(UNNAMED) || this instanceof Provisional;
+    }
+
     /** Empty for {@link #UNNAMED}, which is what an earlier release sends. */
     String text();
 
@@ -32,6 +38,7 @@ public sealed interface Founding {
         return switch (words.getFirst()) {
             case "unknown" -> UNKNOWN;
             case "proposed" -> new Proposed(words.getLast());
+            case "provisional" -> new Provisional(words.getLast());
             case "known" -> new Known(new TreeSet<>(words.subList(1, words.size())));
             default -> throw new TransportException("Not a founding: " + words.getFirst());
         };
@@ -63,10 +70,37 @@ public sealed interface Founding {
         }
     }
 
-    /** It never changes again. */
-    record Known(SortedSet<String> tokens) implements Founding {
+    /** That of a node of an {@link #UNNAMED} cluster which has drawn its token for a name, until it has heard all others'. */
+    record Provisional(String token) implements Founding {
+        private static final String PREFIX = "late-";
+
+        public static Provisional draw() {
+            return new Provisional(PREFIX + UUID.randomUUID());
+        }
+
         @Override
         public boolean admits(Founding other) {
+            return other.lacksName() || (other instanceof Known known && known.tokens.contains(token));
+        }
+
+        @Override
+        public String text() {
+            return "provisional " + token;
+        }
+    }
+
+    /** Unless it is {@link #UNNAMED}, it never changes again. */
+    record Known(SortedSet<String> tokens) implements Founding {
+        /** Whether the cluster was founded by an earlier release, and named since. */
+        public boolean isLate() {
+            return !tokens.isEmpty() && tokens.first().startsWith(Provisional.PREFIX);
+        }
+
+        @Override
+        public boolean admits(Founding other) {
+            if (other instanceof Provisional) {
+                return other.admits(this);
+            }
             return other instanceof Known known && (equals(known) || !Collections.disjoint(tokens, known.tokens));
         }
 

@@ -249,9 +249,10 @@ final class Link implements Connection.Listener {
         if (own.admits(answer)) {
             connection.write(Message.greeting(own));
             open();
-        } else if (own instanceof Founding.Known && answer instanceof Founding.Known) {
-            refused("the cluster was founded again, and one of the two has a folder from before that."
-                    + " Start that node with an empty folder");
+        } else if (isOfAUsedFolder(own) && isOfAUsedFolder(answer)) {
+            refused(
+                    "the cluster was founded again or has been named since, and one of the two has a folder from before that."
+                            + " Start that node with an empty folder");
         } else {
             // One of the two is still finding out. Calls wait, as they do for a peer that is starting.
             // The peer is told all the same, as the nodes that it knows of may all have been replaced.
@@ -260,6 +261,10 @@ final class Link implements Connection.Listener {
             told.write(Message.greeting(own), written);
             var _ = written.whenCompleteAsync((_, _) -> hangUp(told), loop);
         }
+    }
+
+    private static boolean isOfAUsedFolder(Founding founding) {
+        return founding instanceof Founding.Known || founding instanceof Founding.Provisional;
     }
 
     private void open() {

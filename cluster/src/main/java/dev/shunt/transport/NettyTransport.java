@@ -111,6 +111,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
             throw new UncheckedIOException(
                     "Cannot listen on " + bindAddress + ":" + port, new IOException(bound.cause()));
         }
+        dial();
+    }
+
+    /** Begins to connect to the peers, without listening. */
+    public synchronized void dial() {
         started = true;
         links.values().forEach(Link::start);
     }

@@ -26,18 +26,20 @@ final class FoundingDiscovery implements FoundingSource {
     private final Set<NodeId> firstVoters;
     private final Supplier<Duration> clock;
     private final Consumer<Founding> save;
+    private final boolean startedEmpty;
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
     private volatile Founding own;
     private final CompletableFuture<Founding> known = new CompletableFuture<>();
 
-    /** {@code save} must have flushed when it returns. It is called at most twice. */
+    /** {@code save} must have flushed when it returns. */
     FoundingDiscovery(NodeSettings settings, Founding saved, Supplier<Duration> clock, Consumer<Founding> save) {
         this.settings = settings;
         this.clock = clock;
         this.save = save;
         firstVoters = settings.founding().firstVoters();
         own = saved;
+        startedEmpty = saved instanceof Founding.Unknown;
         if (saved instanceof Founding.Unknown && settings.firstStart() && firstVoters.contains(settings.self())) {
             become(new Founding.Proposed(UUID.randomUUID().toString()));
         }
@@ -56,8 +58,8 @@ final class FoundingDiscovery implements FoundingSource {
             // Nodes that were added to the earlier cluster may still be running, and calling.
             return;
         }
-        heard.put(peer, theirs);
-        if (theirs instanceof Founding.Known && endOfGrace.isEmpty()) {
+        heard.put(peer, theirs.lacksName() ? Founding.UNNAMED : theirs);
+        if (heard.get(peer) instanceof Founding.Known && endOfGrace.isEmpty()) {
             endOfGrace = Optional.of(clock.get().plus(GRACE));
         }
         review();
@@ -65,17 +67,57 @@ final class FoundingDiscovery implements FoundingSource {
 
     /**
      * Whether this node may begin an empty log. Not if an earlier release founded the cluster with other first voters, as
-     * those that are late could be a majority of the ones that this release would choose.
+     * those that are late could be a majority of the ones that this release would choose. Nor in one that was named late,
+     * as all its nodes had started by then.
      */
     CompletableFuture<Boolean> mayBeginLog() {
-        return settings.firstStart() && settings.founding().hadMoreFirstVoters()
-                ? known.thenApply(founding -> !founding.equals(Founding.UNNAMED))
-                : CompletableFuture.completedFuture(settings.firstStart());
+        if (!settings.firstStart() || isLate(own)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return settings.founding().hadMoreFirstVoters()
+                ? known.thenApply(founding -> !founding.lacksName() && !isLate(founding))
+                : CompletableFuture.completedFuture(true);
+    }
+
+    synchronized void drawLateToken() {
+        if (own.equals(Founding.UNNAMED)) {
+            become(Founding.Provisional.draw());
+        }
+    }
+
+    /** {@code all} has what each node of the cluster has saved. */
+    synchronized void nameAfter(List<Founding> all) {
+        var tokens = new TreeSet<String>();
+        for (Founding founding : all) {
+            if (founding instanceof Founding.Provisional(String token)) {
+                tokens.add(token);
+            }
+        }
+        if (own instanceof Founding.Provisional(String token)) {
+            known(all).stream()
+                    .filter(name -> name.tokens().contains(token))
+                    .findFirst()
+                    .or(() -> Optional.of(new Founding.Known(tokens))
+                            .filter(_ -> tokens.size() == all.size() && tokens.contains(token)))
+                    .ifPresent(this::become);
+        }
+    }
+
+    /** A late name that most of so many other nodes have, and that does not admit this one. One node's word is never enough. */
+    static Optional<Founding.Known> nameWithout(Founding own, Collection<Founding> heard, int others) {
+        return sharedByMoreThan(Math.max(1, others / 2), List.copyOf(heard))
+                .filter(name -> name.isLate() && !name.admits(own));
+    }
+
+    private static boolean isLate(Founding founding) {
+        return founding instanceof Founding.Known name && name.isLate();
     }
 
     private void review() {
         Optional<? extends Founding> settled = switch (own) {
-            case Founding.Known _ -> Optional.empty();
+            // A node that waits to be added has no part in the naming, and holds nothing but what these peers gave it.
+            case Founding.Known _, Founding.Provisional _ ->
+                startedEmpty && own.lacksName() ? ofMostPeers().filter(Founding.Known::isLate) : Optional.empty();
             case Founding.Proposed(String token) ->
                 known(heard.values()).stream()
                         .filter(founding -> founding.tokens().contains(token))
@@ -85,7 +127,7 @@ final class FoundingDiscovery implements FoundingSource {
             case Founding.Unknown _ -> settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
         };
         settled.ifPresent(this::become);
-        if (own instanceof Founding.Known) {
+        if (own instanceof Founding.Known || own.lacksName()) {
             known.complete(own);
         }
     }

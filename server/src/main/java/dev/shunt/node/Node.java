@@ -1,5 +1,6 @@
 package dev.shunt.node;
 
+import java.util.Optional;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
@@ -60,7 +61,7 @@ public final class Node {
         Urgency.PROMPT.adopt();
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.lock();
-        Founding founding = folder.claim(settings);
+        Founding founding = claim(folder, settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
             start(settings, folder, founding).join();
@@ -69,6 +70,19 @@ public final class Node {
         }
         LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
         Runtime.getRuntime().halt(0);
+    }
+
+    /** A folder from before the cluster was named may as well be another cluster's, so the node goes on as an empty one. */
+    private static Founding claim(NodeFolder folder, NodeSettings settings) throws IOException {
+        Founding saved = folder.claim(settings);
+        Optional<Founding.Known> name = LateNaming.missedBy(settings, saved);
+        if (name.isEmpty()) {
+            return saved;
+        }
+        LOG.warn(
+                "This folder is from before the upgrade, or of another cluster. Its data is now in {}, and the node starts empty.",
+                folder.setDataAside());
+        return new FolderIdentity(folder, settings).save(name.get());
     }
 
     /** The future completes when the node has been removed from the cluster. */
@@ -163,6 +177,7 @@ public final class Node {
             return removed;
         }
         var users = new SavedUsers(gateway, transport, newestShape::get, folder, new ThreadLoop("users"));
+        new LateNaming(discovery, transport, newestShape::get, new ThreadLoop("naming")).start();
         transport.start();
         var _ = discovery.mayBeginLog().thenAccept(log::start);
         users.start();

@@ -8,12 +8,16 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Founding;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FoundingDiscoveryTest {
     private static final Founding EARLIER = Founding.parse("known a b");
     private static final Founding CURRENT = Founding.parse("known c d");
+    private static final Founding LATE = Founding.parse("known late-a late-b");
 
     private Duration now = Duration.ZERO;
 
@@ -99,6 +103,59 @@ class FoundingDiscoveryTest {
         assertThat(founder.mayBeginLog()).isCompletedWithValue(true);
     }
 
+    @Test
+    void aClusterOfAnEarlierReleaseRefusesUnnamedFoldersOnlyOnceNoneOfItsNodesHasOne() {
+        List<FoundingDiscovery> nodes = IntStream.range(0, 3)
+                .mapToObj(node -> start("abc", node, false, Founding.UNNAMED))
+                .toList();
+        for (FoundingDiscovery node : nodes) {
+            assertThat(nodes).allMatch(other -> other.own().admits(Founding.UNNAMED));
+            node.drawLateToken();
+            nodes.getFirst()
+                    .nameAfter(nodes.stream().map(FoundingDiscovery::own).toList());
+        }
+        Founding name = nodes.getFirst().own();
+        assertThat(name.admits(Founding.UNNAMED)).isFalse();
+        assertThat(name.admits(Founding.Provisional.draw())).isFalse();
+        assertThat(nodes).allMatch(node -> name.admits(node.own()) && node.own().admits(name));
+
+        nodes.get(1).nameAfter(List.of(name, nodes.get(1).own(), Founding.UNKNOWN));
+        assertThat(nodes.get(1).own()).isEqualTo(name);
+        assertThat(start("abc", 2, true, name).mayBeginLog()).isCompletedWithValue(false);
+    }
+
+    @Test
+    void aFolderGivesWayOnlyToALateNameThatMostOthersHave() {
+        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE, LATE), 2))
+                .isPresent();
+        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE), 1))
+                .isEmpty();
+        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE, LATE), 4))
+                .isEmpty();
+        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(CURRENT, CURRENT), 2))
+                .isEmpty();
+        assertThat(FoundingDiscovery.nameWithout(new Founding.Provisional("late-a"), List.of(LATE, LATE), 2))
+                .isEmpty();
+    }
+
+    @Test
+    void aNodeThatStartedEmptyFollowsTheOthersToTheirLateName() {
+        FoundingDiscovery node = start(2, false);
+        for (Founding theirs : List.of(Founding.Provisional.draw(), LATE)) {
+            node.heard(new NodeId(0), theirs);
+            node.heard(new NodeId(1), theirs);
+            assertThat(node.own().admits(theirs)).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("D2: until upgrade --finish, two clusters that an earlier release founded are not told apart")
+    void twoClustersOfAnEarlierReleaseAreToldApartBeforeTheyAreNamed() {
+        Founding ofOne = start("abc", 0, false, Founding.UNNAMED).own();
+        Founding ofAnother = start("abc", 1, false, Founding.UNNAMED).own();
+        assertThat(ofOne.admits(ofAnother)).isFalse();
+    }
+
     private void hearForLong(FoundingDiscovery node, int peer, Founding theirs) {
         node.heard(new NodeId(peer), theirs);
         now = now.plus(FoundingDiscovery.GRACE);
@@ -110,6 +167,10 @@ class FoundingDiscoveryTest {
     }
 
     private FoundingDiscovery start(String hosts, int node, boolean firstStart) {
+        return start(hosts, node, firstStart, Founding.UNKNOWN);
+    }
+
+    private FoundingDiscovery start(String hosts, int node, boolean firstStart, Founding saved) {
         ClusterShape shape = Shapes.onHosts(hosts);
         var settings = new NodeSettings(
                 Path.of("unused"),
@@ -120,6 +181,6 @@ class FoundingDiscoveryTest {
                 Optional.empty(),
                 firstStart,
                 false);
-        return new FoundingDiscovery(settings, Founding.UNKNOWN, () -> now, _ -> {});
+        return new FoundingDiscovery(settings, saved, () -> now, _ -> {});
     }
 }
