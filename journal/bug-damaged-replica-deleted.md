@@ -13,9 +13,20 @@ same to a checkpoint's file, behind which the log may have been trimmed. Nothing
 - `Scrubber` reads every file in the background, and a replica with a bad block is copied anew. If another replica of the shard is behind, or
   there is none, it only logs an error: it must not stop a cluster for a block that nobody reads.
 
-Sound blocks of several damaged replicas are not put together. If all stay damaged, the cluster waits with their files untouched.
-
 **Test.** `DamageTest`: `aFileThatReadsWronglyForAWhileLosesNothing`, `aDamagedReplicaGivesWayOnlyToACopyThatIsSoundAndCurrent`, and the two after it.
 
 **Cost.** A damaged replica keeps its room while its copy arrives. The scrubber reads 8 MB/s on average, from five minutes after a start, and
 rests for an hour between rounds. No format or message changes.
+
+## When every replica is damaged
+The cluster then waited for ever, though each row was sound somewhere. Replicas compact on their own, so their files differ, and blocks cannot be swapped. `Salvage` goes by keys:
+- A node whose replica is still damaged at its retry fetches all damaged replicas of the shard, and opens them only to read.
+- It copies entries in order from one until that fails, and goes on with the next from the same key. It never skips, as a bad block may hide a newer value or a deletion.
+- They may have stopped at different checkpoints, so it then ingests every checkpoint's file since the oldest. Only a verified result at the recorded checkpoint replaces the replica.
+
+If some key lies within a bad block's range in every replica, its value cannot be known, and the files stay untouched. A replica is left out if it cannot be opened,
+or if the disk refuses to read one of its files.
+
+**Tests.** `DamageTest.replicasThatAllHaveBadBlocks…` and `butNotIfTheSameKeysAreBadInAll`.
+
+**Cost.** One endpoint at feature level 2. An attempt needs room for up to five copies of the shard, and one that fails is repeated every 30 s.

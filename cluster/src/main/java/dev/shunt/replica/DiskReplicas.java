@@ -11,6 +11,7 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.RocksEnvironment;
 import dev.shunt.storage.memory.ShardMemory;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
@@ -18,21 +19,30 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's replicas, in one folder that nothing else uses. */
 public final class DiskReplicas implements ShardReplicas, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
+    private static final int LEVEL_THAT_SALVAGES = 2;
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
 
     private final Path folder;
@@ -44,6 +54,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final FileServer server;
     private final Saves saves;
     private final Repairs repairs;
+    private final Salvage salvage;
     private boolean closed;
 
     /**
@@ -69,6 +80,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         server = new FileServer(transport, executor);
         saves = new Saves(transport, resources, server, this::replica, Math.max(1, threads));
         repairs = new Repairs(transport, resources, server, this::replica);
+        salvage = new Salvage(transport, resources, server, shard -> Optional.ofNullable(replicas.get(shard)));
     }
 
     private void recover() throws IOException {
@@ -88,15 +100,36 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         }
     }
 
-    /** Until it is closed. {@code replicated} says whether shards have replicas on other nodes. */
-    public void startScrubbing(BooleanSupplier replicated) {
-        Scrubber scrubber = scrubber(replicated);
+    /** Until it is closed. */
+    public void startScrubbing(Supplier<ClusterShape> shape) {
+        Scrubber scrubber = scrubber(() -> shape.get().replicaCount() > 1);
         var _ = resources.submit(scrubber::keepScrubbing);
-        var _ = resources.submit(scrubber::keepRetrying);
+        var _ = resources.submit(() -> {
+            while (true) {
+                Thread.sleep(RETRY_INTERVAL);
+                scrubber.retry();
+                if (shape.get().featureLevel() >= LEVEL_THAT_SALVAGES) {
+                    salvage(shape.get().nodes());
+                }
+            }
+        });
     }
 
     Scrubber scrubber(BooleanSupplier replicated) {
         return new Scrubber(resources.rocks(), replicas.values(), replicated);
+    }
+
+    /** Blocks. */
+    void salvage(List<NodeId> nodes) throws InterruptedException {
+        for (Map.Entry<ShardId, Replica> each : replicas.entrySet()) {
+            try {
+                if (each.getValue().needsSalvage()) {
+                    salvage.run(each.getKey(), each.getValue(), nodes);
+                }
+            } catch (IOException | ExecutionException | StorageException e) {
+                LOG.error("The damaged replicas of {} cannot be put together: {}", each.getKey(), e.toString());
+            }
+        }
     }
 
     @Override

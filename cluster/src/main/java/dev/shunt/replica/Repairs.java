@@ -33,7 +33,7 @@ final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
     private static final Endpoint<Request, Offered> EXPORT =
             new Endpoint<>("replica.export", Request.class, Offered.class);
-    private static final Endpoint<Offer, Void> WITHDRAW = new Endpoint<>("replica.withdraw", Offer.class, Void.class);
+    static final Endpoint<Offer, Void> WITHDRAW = new Endpoint<>("replica.withdraw", Offer.class, Void.class);
     private static final Endpoint<ShardId, Void> VERIFY = new Endpoint<>("replica.verify", ShardId.class, Void.class);
     private static final long EXPORT_PATIENCE_SECONDS = 60;
 

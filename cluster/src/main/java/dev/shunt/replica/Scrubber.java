@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
     /** A node that has just started is busy catching up. */
     private static final Duration FIRST_REST = Duration.ofMinutes(5);
 
@@ -40,13 +39,6 @@ final class Scrubber {
     Void keepScrubbing() throws InterruptedException {
         for (Thread.sleep(FIRST_REST); ; Thread.sleep(REST)) {
             scrub();
-        }
-    }
-
-    Void keepRetrying() throws InterruptedException {
-        while (true) {
-            Thread.sleep(RETRY_INTERVAL);
-            retry();
         }
     }
 

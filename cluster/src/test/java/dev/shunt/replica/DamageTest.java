@@ -143,10 +143,50 @@ class DamageTest {
         assertRows(rig.lead(A), SPACE, ROWS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void replicasThatAllHaveBadBlocksArePutTogetherThoughTheyStoppedAtDifferentCheckpoints(int node) throws Exception {
+        rig.write(0, ROWS + 100);
+        rig.state.put(SPACE, key(ROWS / 2), value(-1));
+        rig.checkpoint(B, C);
+        Rig.flipByte(rig.files(C, ".*sst").getFirst(), ROWS * 70L);
+        rig.node(C).scrubber(() -> true).scrub();
+        rig.write(ROWS / 2, ROWS / 2 + 1);
+        for (int row = ROWS; row < ROWS + 100; row++) {
+            rig.state.delete(SPACE, key(row));
+        }
+        rig.checkpoint(B, C);
+        // From here on the oldest copy is read, which has the value from before.
+        damageAndFindOut(A, ROWS * 30L);
+        damageAndFindOut(B, ROWS * 30L);
+
+        var salvager = new NodeId(node);
+        rig.node(salvager).salvage(List.of(A, B, C));
+
+        assertThat(rig.node(salvager).holds(SHARD, rig.recorded)).isTrue();
+        assertRows(rig.lead(salvager), SPACE, ROWS);
+    }
+
+    @Test
+    void butNotIfTheSameKeysAreBadInAll() throws Exception {
+        rig.write(0, ROWS);
+        rig.checkpoint(B, C);
+        List<Path> files = List.of(damageAndFindOut(A), damageAndFindOut(B), damageAndFindOut(C));
+
+        rig.node(A).salvage(List.of(A, B, C));
+
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+        assertThat(files).allMatch(Files::exists);
+    }
+
     private Path damageAndFindOut(NodeId node) throws IOException {
+        return damageAndFindOut(node, Files.size(rig.files(node, ".*sst").getFirst()) / 2);
+    }
+
+    private Path damageAndFindOut(NodeId node, long offset) throws IOException {
         rig.stop(node);
         Path file = rig.files(node, ".*sst").getFirst();
-        Rig.flipMiddleByte(file);
+        Rig.flipByte(file, offset);
         rig.start(node);
         assertThatThrownBy(() -> assertRows(rig.lead(node), SPACE, ROWS)).isInstanceOf(StorageException.class);
         rig.node(node).install(rig.recorded).join();

@@ -142,10 +142,14 @@ final class Rig implements AutoCloseable {
     }
 
     static void flipMiddleByte(Path path) throws IOException {
+        flipByte(path, path.toFile().length() / 2);
+    }
+
+    static void flipByte(Path path, long offset) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(file.length() / 2);
+            file.seek(offset);
             int content = file.read();
-            file.seek(file.length() / 2);
+            file.seek(offset);
             file.write(~content);
         }
     }

@@ -1,6 +1,5 @@
 package dev.shunt.node;
 
-import java.util.Optional;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
@@ -39,6 +38,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -122,7 +122,7 @@ public final class Node {
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
 
-        replicas.startScrubbing(() -> newestShape.get().replicaCount() > 1);
+        replicas.startScrubbing(newestShape::get);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var gateway = new Gateway(
                 incarnation,

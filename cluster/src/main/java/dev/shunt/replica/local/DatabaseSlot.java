@@ -112,6 +112,17 @@ final class DatabaseSlot {
         return database == null ? List.of() : database.files();
     }
 
+    /** Links the newest database's files into a new folder, as they are. It must be closed. */
+    void linkInto(Path target) throws IOException {
+        Files.createDirectory(target);
+        for (Path file : Disk.list(onDisk().getLast())) {
+            // To close another name of the lock would release it.
+            if (!file.endsWith("LOCK")) {
+                Files.createLink(target.resolve(file.getFileName()), file);
+            }
+        }
+    }
+
     void replaceWithEmpty() throws IOException {
         try (Scratch.Place empty = resources.scratch().newPlace()) {
             ShardDatabase.create(resources.rocks(), empty.path());

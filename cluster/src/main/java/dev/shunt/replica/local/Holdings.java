@@ -18,7 +18,7 @@ public record Holdings(CheckpointId installed, Map<CheckpointId, StagedFile> sta
     }
 
     /** The files to ingest, in order, to reach a checkpoint; empty if they are not all here. */
-    Optional<List<StagedFile>> pathTo(CheckpointId target) {
+    public Optional<List<StagedFile>> pathTo(CheckpointId target) {
         List<StagedFile> path = new ArrayList<>();
         for (CheckpointId step = target;
                 !step.equals(installed);

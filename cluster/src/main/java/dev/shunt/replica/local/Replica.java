@@ -231,6 +231,26 @@ public final class Replica {
         });
     }
 
+    /** Links a damaged database and the staged files into a new folder. Fails if the database is not damaged. */
+    public CompletableFuture<Void> exportDamaged(Path target) {
+        return run(() -> {
+            if (!slot.isDamaged()) {
+                throw new StorageException("There is no damaged replica in " + folder);
+            }
+            slot.linkInto(target);
+            staged.linkInto(target, Holdings.NOTHING);
+        });
+    }
+
+    /** Whether its database is damaged, and no copy is on its way, though it is known which checkpoint it should hold. */
+    public boolean needsSalvage() {
+        return slot.isDamaged() && repairs.get() == 0 && !newestRecorded.equals(CheckpointId.ORIGIN);
+    }
+
+    public CheckpointId newestRecorded() {
+        return newestRecorded;
+    }
+
     /** For when there is a sign of damage. Reads the whole database, and stops using it if that is so. */
     public CompletableFuture<Void> verify() {
         return run(() -> {

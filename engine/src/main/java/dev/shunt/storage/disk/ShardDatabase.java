@@ -58,7 +58,7 @@ public final class ShardDatabase implements AutoCloseable {
         }
     }
 
-    private static CheckpointManifest readManifest(RocksDB database) throws RocksDBException {
+    static CheckpointManifest readManifest(RocksDB database) throws RocksDBException {
         byte[] bytes = database.get(DiskKeys.manifest());
         return bytes == null ? CheckpointManifest.EMPTY : CheckpointManifest.decode(bytes);
     }
