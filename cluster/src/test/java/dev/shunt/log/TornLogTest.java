@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -80,6 +84,61 @@ class TornLogTest {
 
         assertRepairedUpTo(4, false);
         assertThat(folder.resolve("alone/damaged").resolve(name)).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void unlessTheyWereBeingFlushedTogether() throws IOException {
+        flushTogetherAndLoseASector(7, 5, 7);
+        assertRepairedUpTo(4, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 4", "8, 5"})
+    void whichExcusesNoHoleBeforeThatFlushNorOneWhenAnotherHasFollowed(int written, int holed) throws IOException {
+        flushTogetherAndLoseASector(7, holed, written);
+        assertRepairedUpTo(holed - 1, false);
+    }
+
+    @Test
+    void norOneOnceItHasEnded() throws IOException {
+        flushTogetherAndLoseASector(7, 5, 7);
+        disk.flushes().endedUpTo(7);
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void norOneInEntriesThatHaveTakenItsIndexes() throws IOException {
+        flushTogetherAndLoseASector(7, 5, 7);
+        disk.logTruncated(5);
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void aVoterNotesItsFlushesAndTakesTheNoteBack() throws Exception {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            Path note = rig.diskOf(0).resolve("flushing");
+            var next = new AtomicInteger(1_000);
+            eventually(() -> {
+                Stream.generate(() -> rig.log(0).append(Ledger.entry(next.incrementAndGet(), 100)))
+                        .limit(50)
+                        .toList()
+                        .forEach(CompletableFuture::join);
+                assertThat(note).isNotEmptyFile();
+            });
+            eventually(() -> assertThat(note).binaryContent().startsWith(0, 0, 0, 0, 0, 0, 0, 0, -1));
+        }
+    }
+
+    /** The flush is of the entries from 5 on. */
+    private void flushTogetherAndLoseASector(int lastFlushed, int holed, int lastWritten) throws IOException {
+        Files.write(segments.resolve("log_inprogress_0"), segment(0, 4));
+        disk.repair();
+        disk.flushes().begin(lastFlushed);
+        byte[] bytes = segment(0, lastWritten);
+        int start = (segment(0, holed - 1).length / SECTOR + 1) * SECTOR;
+        Arrays.fill(bytes, start, start + SECTOR, (byte) 0);
+        Files.write(segments.resolve("log_inprogress_0"), bytes);
     }
 
     @Test

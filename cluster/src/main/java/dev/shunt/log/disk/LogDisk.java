@@ -30,6 +30,7 @@ public final class LogDisk {
     private final Path folder;
     private final Path segments;
     private final Snapshots snapshots;
+    private final FlushIntent flushes;
     private volatile Optional<Path> syncedSegment = Optional.empty();
 
     /** What a sound disk holds. {@code voters} is the last entry that set the voters. */
@@ -44,6 +45,7 @@ public final class LogDisk {
         this.folder = folder.toAbsolutePath();
         segments = ratisFolder().resolve(GROUP.toString()).resolve("current");
         snapshots = new Snapshots(this.folder.resolve("snapshots"));
+        flushes = new FlushIntent(this.folder.resolve("flushing"));
     }
 
     public Path ratisFolder() {
@@ -52,6 +54,10 @@ public final class LogDisk {
 
     public Snapshots snapshots() {
         return snapshots;
+    }
+
+    public FlushIntent flushes() {
+        return flushes;
     }
 
     public boolean wasEverUsed() {
@@ -80,7 +86,7 @@ public final class LogDisk {
         var damaged = new ArrayList<Path>();
         Optional<SnapshotFile> snapshot = snapshots.newestSound(damaged);
         LogPosition base = snapshot.map(SnapshotFile::last).orElse(LogPosition.EMPTY);
-        List<LogSegment> all = LogSegment.readAll(segments);
+        List<LogSegment> all = LogSegment.readAll(segments, flushes.read());
         List<LogSegment> log = logThatContinues(base, all);
         List<LogSegment> dropped =
                 all.stream().filter(segment -> !log.contains(segment)).toList();
@@ -119,6 +125,7 @@ public final class LogDisk {
         for (LogSegment segment : log) {
             segment.settle();
         }
+        flushes.restartAfter(last.index());
         long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
         return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
     }
@@ -237,7 +244,8 @@ public final class LogDisk {
     }
 
     /** After a truncation, a new segment may take the name of the one that was synced. */
-    public void logTruncated() {
+    public void logTruncated(long firstRemoved) {
+        flushes.truncatedFrom(firstRemoved);
         syncedSegment = Optional.empty();
     }
 

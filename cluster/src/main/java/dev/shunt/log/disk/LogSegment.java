@@ -46,11 +46,16 @@ record LogSegment(
     private static final int SECTOR_BYTES = 512;
 
     static List<LogSegment> readAll(Path folder) throws IOException {
+        return readAll(folder, FlushIntent.Span.NONE);
+    }
+
+    /** {@code unfinished} are the entries that were being flushed together when the node stopped. */
+    static List<LogSegment> readAll(Path folder, FlushIntent.Span unfinished) throws IOException {
         var segments = new ArrayList<LogSegment>();
         for (Path path : Durable.list(folder)) {
             Matcher name = NAME.matcher(path.getFileName().toString());
             if (name.matches()) {
-                segments.add(read(path, name));
+                segments.add(read(path, name, unfinished));
             }
         }
         segments.sort(Comparator.comparingLong(LogSegment::start));
@@ -79,7 +84,7 @@ record LogSegment(
         }
     }
 
-    private static LogSegment read(Path path, Matcher name) throws IOException {
+    private static LogSegment read(Path path, Matcher name, FlushIntent.Span unfinished) throws IOException {
         boolean open = name.group(1) != null;
         long start = Long.parseLong(name.group(open ? 1 : 2));
         long end = open ? Long.MAX_VALUE : Long.parseLong(name.group(3));
@@ -102,7 +107,8 @@ record LogSegment(
                         bytes,
                         hasHeader ? offset : 0,
                         hasHeader ? endOfEntryAt(bytes, offset) : offset,
-                        start + entries.size())
+                        start + entries.size(),
+                        unfinished)
                 : start + entries.size() - 1 != end;
         return new LogSegment(path, start, end, entries, offset, voters, damaged);
     }
@@ -136,16 +142,18 @@ record LogSegment(
 
     /**
      * Whether a crash explains why the entry {@code index}, which lies between two offsets, cannot be read. A crash leaves
-     * zeros for what it did not write: all from some byte of the entry on, or any of the sectors. But if a whole entry follows a hole, that may as
+     * zeros for what it did not write: all from some byte of the entry on, or any of the sectors. But if a whole entry of no unfinished flush follows a hole, that may as
      * well have been flushed and acknowledged, and the hole have come later.
      */
-    private static boolean isTorn(byte[] bytes, int from, long to, long index) throws IOException {
+    private static boolean isTorn(byte[] bytes, int from, long to, long index, FlushIntent.Span unfinished)
+            throws IOException {
+        long lastOfFlush = unfinished.holds(index) ? unfinished.last() : index;
         boolean hole = isZeros(bytes, Math.max(from, to - 1), bytes.length);
         for (long at = from; !hole && (at == from || at < to); at = endOfSector(at)) {
             hole = isZeros(bytes, at, endOfSector(at));
         }
         for (int at = from + 1; hole && at < bytes.length; at++) {
-            if (seemsAnEntryAfter(index, bytes, at) && entryAt(bytes, at).isPresent()) {
+            if (seemsAnEntryAfter(lastOfFlush, bytes, at) && entryAt(bytes, at).isPresent()) {
                 return false;
             }
         }

@@ -1,6 +1,7 @@
 package dev.shunt.log.raft;
 
 import dev.shunt.log.LogApplier;
+import dev.shunt.log.disk.FlushIntent;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
@@ -164,15 +165,24 @@ final class Machine extends BaseStateMachine {
     public CompletableFuture<Void> flush(long index) {
         try {
             host.disk().syncNamesIfSegmentIsNew();
+            host.disk().flushes().begin(index);
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
+    /** Does not wait for the disk. */
+    void flushedUpTo(long index) {
+        FlushIntent flushes = host.disk().flushes();
+        if (flushes.hasEndedAt(index)) {
+            writer.execute(() -> flushes.endedUpTo(index));
+        }
+    }
+
     @Override
     public CompletableFuture<Void> truncate(long index) {
-        host.disk().logTruncated();
+        host.disk().logTruncated(index);
         return CompletableFuture.completedFuture(null);
     }
 

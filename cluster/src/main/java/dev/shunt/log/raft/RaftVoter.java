@@ -284,6 +284,7 @@ public final class RaftVoter implements AutoCloseable {
      * which under load is never.
      */
     public void checkLeadership() throws IOException {
+        machine.flushedUpTo(division.getRaftLog().getFlushIndex());
         boolean lost = leads() && !voterSet().hasMajorityIn(selfAnd(Replicator::answers));
         checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
         if (checksWithoutMajority == CHECKS_WITHOUT_MAJORITY) {
@@ -313,6 +314,7 @@ public final class RaftVoter implements AutoCloseable {
         while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
             LockSupport.parkNanos(1_000_000);
         }
+        host.disk().flushes().endedUpTo(division.getRaftLog().getFlushIndex());
         appends.close();
         machine.close();
         machine.announceLeadership();
