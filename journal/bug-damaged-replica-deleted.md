@@ -25,7 +25,7 @@ The cluster then waited for ever, though each row was sound somewhere. Replicas 
 - They may have stopped at different checkpoints, so it then ingests every checkpoint's file since the oldest. Only a verified result at the recorded checkpoint replaces the replica.
 
 If some key lies within a bad block's range in every replica, its value cannot be known, and the files stay untouched. A replica is left out if it cannot be opened,
-or if the disk refuses to read one of its files.
+or if the disk refuses to read one of its files. `DamageTest` has the first, as expected to fail.
 
 **Tests.** `DamageTest.replicasThatAllHaveBadBlocks…` and `butNotIfTheSameKeysAreBadInAll`.
 

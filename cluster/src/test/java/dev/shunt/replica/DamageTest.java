@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamageTest {
     private static final int ROWS = 20_000;
@@ -177,6 +178,22 @@ class DamageTest {
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
         assertThat(files).allMatch(Files::exists);
+    }
+
+    @Test
+    @ExpectedToFail("D3: a replica that cannot be opened gives none of its sound blocks")
+    void aReplicaThatCannotBeOpenedStillGivesItsSoundBlocks() throws Exception {
+        rig.write(0, ROWS);
+        rig.checkpoint(B, C);
+        damageAndFindOut(A);
+        damageAndFindOut(B);
+        rig.stop(C);
+        Rig.flipMiddleByte(rig.files(C, "MANIFEST.*").getFirst());
+        rig.start(C);
+
+        rig.node(A).salvage(List.of(A, B, C));
+
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
     }
 
     private Path damageAndFindOut(NodeId node) throws IOException {
