@@ -24,7 +24,7 @@ rows suddenly cost many times more, or if a first load of under 100,000 costly r
 
 **Cost.**
 - More loads are large: a table's first of 25,000 rows or more, those that take over three seconds, and all of 300,000. These go one at a time, and
-  [their tables lag meanwhile](writes-to-a-loads-table.md), where before all writers waited. Bulk speed was not measured.
+  [their rows are locked meanwhile](bug-writes-behind-a-load.md), where before all writers waited. Bulk speed was not measured.
 - A file is read once for each of its parts, and each load's commit takes one more call to the coordinator.
 - `Portion.range`, `AdvanceLoad.dividing` and `is-loading` are new at feature level 2. At level 1 a part is at least one slice, and a large load of
   under 200,000 rows is acknowledged at its commit.

@@ -320,7 +320,7 @@ def large_faults(stage):
     fleet, clients, analysts = two_domains(stage)
 
     def computing():
-        fleet.when(lambda status: status.get("catching_up") or status.get("lag_seconds", 0) > 1, 10)
+        fleet.when(lambda status: status.get("large_transaction") or status.get("lag_seconds", 0) > 1, 10)
         sleep(stage.chance.uniform(0, 2))
     slab, (leader, other, third) = Slab(clients, "b", 30), stage.roles()
     writing = background(slab.copy, other)

@@ -59,11 +59,11 @@ def copy(cluster, table, first, rows, node=0, source=None):
 
 
 def start_large_copy(cluster, rows, node=0):
-    """Returns its thread once a COPY into `sales` is being computed: when a view says so, or 4 s after its last row was sent."""
+    """Returns its thread once a COPY into `sales` is being computed: when the status says so, or 4 s after its last row was sent."""
     source = Rows()
     loading = background(copy, cluster, "sales", 0, rows, node, source)
     while loading.is_alive() and not (source.sent and now() > source.sent + 4
-                                      or cluster.sql("SELECT 1 FROM shunt.freshness WHERE state = 'catching up'")):
+                                      or "large transaction" in cluster.run("status")[1]):
         time.sleep(0.2)
     assert loading.is_alive(), "the COPY was never seen under way"
     return loading

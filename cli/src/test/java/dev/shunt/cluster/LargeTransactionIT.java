@@ -152,7 +152,7 @@ class LargeTransactionIT {
                 copy(large, 0, 5 * ROWS);
                 return null;
             });
-            awaitCatchingUp(other, copy);
+            awaitMidLoad(slow, copy);
             slow.apply(SLOW_GRAPH + "CREATE MATERIALIZED VIEW all_notes AS SELECT id FROM notes;");
             assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
                     .isEqualTo(1);
@@ -170,7 +170,7 @@ class LargeTransactionIT {
                 copy(large, 0, 5 * ROWS);
                 return null;
             });
-            awaitCatchingUp(other, copy);
+            awaitMidLoad(slow, copy);
             long last = 2 * (5L * ROWS - 1);
             copy(other, 1, 80_000);
             Postgres.execute(third, "DELETE FROM items WHERE id = " + (last - 2));
@@ -195,9 +195,8 @@ class LargeTransactionIT {
         }
     }
 
-    private static void awaitCatchingUp(Connection reader, Future<?> copy) throws SQLException {
-        while (Postgres.query(reader, "SELECT 1 FROM shunt.freshness WHERE state = 'catching up'")
-                .isEmpty()) {
+    private static void awaitMidLoad(LocalCluster slow, Future<?> copy) {
+        while (slow.status().largeTransaction().isEmpty()) {
             assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
         }
     }
@@ -209,50 +208,47 @@ class LargeTransactionIT {
                 Connection reader = slow.connect(0);
                 Connection repeatable = slow.connect(0);
                 Connection writer = slow.connect(0);
+                Connection incrementer = slow.connect(0);
                 Statement reads = reader.createStatement()) {
             Future<?> copy = threads.submit(() -> {
                 copy(large, 0, rows);
                 return null;
             });
-            awaitCatchingUp(reader, copy);
-            assertThat(Postgres.query(reader, "SELECT items FROM total, (SELECT count(*) FROM notes) n"))
+            awaitMidLoad(slow, copy);
+            Postgres.execute(repeatable, REPEATABLE_READ);
+            assertThat(Postgres.query(repeatable, "SELECT items FROM total, (SELECT count(*) FROM notes) n"))
                     .containsExactly(List.of("" + ROWS));
 
+            Future<?> sameKey = threads.submit(() -> {
+                Postgres.execute(writer, "INSERT INTO items VALUES (%d, 8)".formatted(lastKey));
+                return null;
+            });
+            Future<?> increment = threads.submit(() -> {
+                Postgres.execute(incrementer, "UPDATE items SET n = n + 100 WHERE id = 2");
+                return null;
+            });
             Postgres.execute(
-                    other,
-                    "BEGIN; INSERT INTO items VALUES (%d, 8), (-1, 1); INSERT INTO notes VALUES (1); COMMIT"
-                            .formatted(lastKey));
+                    other, "BEGIN; INSERT INTO items VALUES (-1, 1), (7, 1); INSERT INTO notes VALUES (1); COMMIT");
             Postgres.execute(other, "UPDATE notes SET id = 2");
-            assertThat(Postgres.query(other, "TABLE notes")).containsExactly(List.of("2"));
+            Postgres.execute(other, "UPDATE items SET n = n + 10 WHERE id = 7");
+            assertThat(Postgres.query(other, "SELECT items, n, id FROM total, notes"))
+                    .as("its own writes, and nothing of the copy or of those who wait for it")
+                    .containsExactly(List.of("" + (ROWS + 2), "" + (ROWS + 12), "2"));
             try (ResultSet total = reads.executeQuery("SELECT items FROM total")) {
-                assertThat(total.next() && total.getLong(1) == ROWS)
-                        .as("it is as it was before the copy")
-                        .isTrue();
-                assertThat((Throwable) reads.getWarnings()).hasFieldOrPropertyWithValue("SQLState", "01U01");
+                assertThat(total.next() ? total.getLong(1) : 0).isEqualTo(ROWS + 2);
+                assertThat((Throwable) reads.getWarnings()).isNull();
             }
+            assertThat(Postgres.query(repeatable, "SELECT count(*) FROM items")).containsExactly(List.of("" + ROWS));
+            Postgres.execute(repeatable, "COMMIT");
 
-            Postgres.execute(repeatable, REPEATABLE_READ);
-            assertThat(Postgres.query(repeatable, "TABLE notes")).containsExactly(List.of("2"));
-            assertThatThrownBy(() -> Postgres.query(repeatable, "TABLE total"))
-                    .as("a second point in one transaction")
-                    .hasFieldOrPropertyWithValue("SQLState", "40001");
-            Postgres.execute(repeatable, "ROLLBACK");
-
-            Postgres.execute(repeatable, REPEATABLE_READ);
-            Postgres.execute(writer, "INSERT INTO items VALUES (-1, 1)");
-            var waitingReads = List.of(
-                    threads.submit(() -> Postgres.query(repeatable, "SELECT items FROM total")),
-                    threads.submit(() -> Postgres.query(reader, "SELECT items FROM total, notes")),
-                    threads.submit(() -> Postgres.query(writer, "SELECT items FROM total")));
-            assertThat(Postgres.query(other, "SELECT n FROM items WHERE id = " + lastKey))
+            sameKey.get();
+            increment.get();
+            assertThat(Postgres.query(writer, "SELECT n FROM items WHERE id = " + lastKey))
                     .as("its own write")
                     .containsExactly(List.of("8"));
-            for (var read : waitingReads) {
-                assertThat(read.get()).containsExactly(List.of("" + (rows + 1)));
-            }
             copy.get();
         }
-        assertTotal(rows + 1, rows + 8);
+        assertTotal(rows + 2, rows + 12 + 7 + 100);
     }
 
     @Test

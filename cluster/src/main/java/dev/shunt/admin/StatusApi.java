@@ -6,6 +6,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.security.Role;
 import dev.shunt.topology.MembershipState;
+import dev.shunt.value.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,8 @@ public interface StatusApi {
     Procedure<Procedure.Empty, Sizes> SIZES = new Procedure<>("sizes", Role.READ, Procedure.Empty.class, Sizes.class);
 
     /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator.
-     * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up. */
+     * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up.
+     * {@code largeTransaction} says how far one has come that is being applied in parts. */
     record Status(
             int coordinator,
             long term,
@@ -40,7 +42,8 @@ public interface StatusApi {
             Optional<CatchingUp> catchingUp,
             List<SourceStatus> sources,
             List<StaleViews> setAside,
-            Optional<String> awaiting) {
+            Optional<String> awaiting,
+            @Since(2) Optional<String> largeTransaction) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {

@@ -141,7 +141,7 @@ final class Coordinator {
     }
 
     CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
-        return loads.reserve(request);
+        return locks.reserve(request, loads);
     }
 
     CompletableFuture<Boolean> isLoading(CommitPoint point) {
@@ -160,7 +160,7 @@ final class Coordinator {
     }
 
     CompletableFuture<ToCoordinator.Pending> pending(ToCoordinator.FindPending request) {
-        return new PendingWrites(term, roster, reads).find(request);
+        return new PendingWrites(term, roster, reads, writes.lockedKeys()).find(request);
     }
 
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {

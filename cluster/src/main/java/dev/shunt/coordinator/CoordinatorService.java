@@ -5,6 +5,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.load.KeyReader;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.planner.Planner;
@@ -44,9 +45,10 @@ public final class CoordinatorService implements Ledger.Leadership {
             ClusterShape shape,
             Limits limits,
             Executor background,
-            SourceHost sources) {
-        surroundings =
-                new Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background, sources);
+            SourceHost sources,
+            KeyReader keyReader) {
+        surroundings = new Surroundings(
+                loop, transport, log, ledger, shape, limits, new Planner(), background, sources, keyReader);
         transport.serve(
                 ToCoordinator.WRITE,
                 (_, part) -> loop.submit(() -> coordinator

@@ -104,6 +104,7 @@ final class ClusterSnapshot implements Snapshot {
         return frontier.interim()
                 .map(epoch -> new UnfinishedLoad(
                         epoch.from(),
+                        Set.copyOf(epoch.affectedIn(catalog())),
                         Set.copyOf(epoch.unreadableIn(catalog())),
                         Set.copyOf(epoch.changedIn(catalog())),
                         frontier.beforeLoad()
@@ -138,7 +139,8 @@ final class ClusterSnapshot implements Snapshot {
     /** A node goes through the shards of one request in turn, so long work with few results gets a request for each. */
     private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
-        Dataflow stores = Dataflow.readBy(flow.source(), this::store);
+        Flow read = flow.over(frontier::readFrom);
+        Dataflow stores = frontier.storesReadBy(flow, this::store);
         long ticket = ThreadLocalRandom.current().nextLong();
         boolean sideBySide =
                 work.filter(asked -> asked.order() != ShardWork.Order.ASCENDING).isPresent();
@@ -155,7 +157,7 @@ final class ClusterSnapshot implements Snapshot {
                 .stream()
                 .map(shards -> new RemoteScan.Request(
                         leaders.get(shards.getFirst().number()),
-                        new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix, work, ticket)))
+                        new ToWorker.OpenScan(publication.epoch(), shards, read, stores, prefix, work, ticket)))
                 .toList();
         return new RemoteScan(transport, requests, ticket, pins::isRelieved);
     }

@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.load.HashFile;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;

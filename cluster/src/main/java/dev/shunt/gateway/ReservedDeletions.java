@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Load.Overtaken;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.load.HashFile;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;

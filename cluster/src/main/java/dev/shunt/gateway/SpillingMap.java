@@ -4,8 +4,6 @@ import dev.shunt.database.ScratchMap;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.ScratchDatabase;
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,7 +44,7 @@ final class SpillingMap implements ScratchMap {
                 small.clear();
             }
         } catch (StorageException e) {
-            throw noRoom(e);
+            throw Scratch.noRoom(e);
         }
     }
 
@@ -72,12 +70,6 @@ final class SpillingMap implements ScratchMap {
         }
         closed = true;
         charge(-chargedBytes);
-    }
-
-    static SqlException noRoom(Exception cause) {
-        return new SqlException(
-                SqlState.DISK_FULL,
-                "the write was not committed: its node cannot keep its keys on disk: " + cause.getMessage());
     }
 
     private void charge(long bytes) {

@@ -124,28 +124,34 @@ final class WriteSender {
         try {
             return featureLevel.getAsInt() >= LEVEL_THAT_TELLS_OF_LOADS
                     && coordinator.ask(ToCoordinator.IS_LOADING, point, failover);
-        } catch (SqlException _) {
-            // It is committed all the same.
-            return false;
+        } catch (SqlException failure) {
+            throw notYetVisible(failure);
         }
     }
 
-    /** If this ends early, the write is committed all the same, and the client must hear that. */
+    /** Once it is acknowledged, every later write must be seen after it, and twins would show those without it. */
+    private static SqlException notYetVisible(SqlException failure) {
+        return new SqlException(
+                SqlState.OUTCOME_UNKNOWN,
+                "the transaction was committed, but may not be visible yet: " + failure.getMessage());
+    }
+
     private void awaitVisible(CommitPoint point) {
         long deadline = System.nanoTime() + PATIENCE_UNTIL_VISIBLE.toNanos();
-        boolean wasInTouch;
-        do {
+        while (true) {
             // A long wait uses up a try's patience, so the loss of the coordinator must be given a try of its own.
-            wasInTouch = coordinator.isInTouch();
+            boolean wasInTouch = coordinator.isInTouch();
             try {
                 var _ = coordinator.ask(ToCoordinator.FRONTIER, new ToCoordinator.FindFrontier(point, false), failover);
                 return;
             } catch (SqlException e) {
-                if (e.state() != SqlState.CLUSTER_UNAVAILABLE) {
-                    return;
+                if (e.state() != SqlState.CLUSTER_UNAVAILABLE
+                        || !(wasInTouch || coordinator.isInTouch())
+                        || System.nanoTime() - deadline >= 0) {
+                    throw notYetVisible(e);
                 }
             }
-        } while ((wasInTouch || coordinator.isInTouch()) && System.nanoTime() - deadline < 0);
+        }
     }
 
     private Outcome deliver(Write write, WritePart.Conditions conditions) {

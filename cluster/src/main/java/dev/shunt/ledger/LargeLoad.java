@@ -10,6 +10,7 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
+import dev.shunt.value.Since;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,9 +21,11 @@ import java.util.stream.Stream;
  * A load that is committed, but would take so many epochs that it enters the backlog only a few slices at a time. Other
  * transactions enter between those, and so are neither held up nor hidden by it.
  *
- * <p>They still come after it in the order of commits, so their change of a key must win over the load's. A change within
- * the bounds of the load's keys therefore waits here, behind its slices, and the load has ended only when those have gone
- * too. Nobody can tell that the rest of such a transaction went ahead, as the load's tables cannot be read meanwhile.
+ * <p>With {@link LoadLocks}, none of them has a key of the load's, so their order does not matter.
+ *
+ * <p>A cluster at the first feature level has neither those nor twins. There a change within the bounds of the load's keys
+ * waits here, behind its slices, so that it wins, and the load has ended only when those have gone too. Nobody can tell
+ * that the rest of such a transaction went ahead, as the load's tables cannot be read meanwhile.
  *
  * <p>A load may also reserve its place before it has its rows. It then reads the tables as they were at that place, and
  * nothing can conflict with it, as all later changes wait for it just the same.
@@ -38,7 +41,8 @@ final class LargeLoad {
             long deferredRows,
             long releasedRows,
             Optional<Long> awaited,
-            List<KeyBounds> reserved) {}
+            List<KeyBounds> reserved,
+            @Since(2) Optional<LoadLocks> locks) {}
 
     private final Deque<Portion> queue = new ArrayDeque<>();
     /** The bounds within which every change has waited from the start. */
@@ -49,12 +53,13 @@ final class LargeLoad {
     /** The load that has reserved this place, until it commits or is abandoned. */
     private Optional<Long> awaited;
 
+    private Optional<LoadLocks> locks;
     private long deferredRows;
     private long releasedRows;
     private long queuedRows;
     private long queuedBytes;
 
-    LargeLoad(CommitPoint from, LoadManifest load) {
+    LargeLoad(CommitPoint from, LoadManifest load, Optional<LoadLocks> locks) {
         this(new Saved(
                 new LoadInProgress(from, load.keys().tables(), List.of()),
                 load.keys().bounds(),
@@ -62,7 +67,8 @@ final class LargeLoad {
                 0,
                 0,
                 Optional.empty(),
-                List.of()));
+                List.of(),
+                locks));
     }
 
     LargeLoad(CommitPoint from, Step.ReserveLoad step) {
@@ -74,7 +80,8 @@ final class LargeLoad {
                 0,
                 0,
                 Optional.of(step.load()),
-                step.bounds()));
+                step.bounds(),
+                step.twinned().filter(twinned -> twinned).map(_ -> LoadLocks.ofBounds(step.load(), step.bounds()))));
     }
 
     LargeLoad(Saved saved) {
@@ -84,11 +91,16 @@ final class LargeLoad {
         releasedRows = saved.releasedRows;
         awaited = saved.awaited;
         reserved = saved.reserved;
+        locks = saved.locks;
         saved.queue.forEach(this::enqueue);
     }
 
     Saved save() {
-        return new Saved(progress, bounds, List.copyOf(queue), deferredRows, releasedRows, awaited, reserved);
+        return new Saved(progress, bounds, List.copyOf(queue), deferredRows, releasedRows, awaited, reserved, locks);
+    }
+
+    Optional<LoadLocks> locks() {
+        return locks;
     }
 
     Optional<Long> awaited() {
@@ -102,11 +114,13 @@ final class LargeLoad {
                                 && kept.contains(used.table(), used.greatest())));
     }
 
-    /** Ends the reservation, with the slices of its load or with none. They go before all that has waited. */
-    void stopWaiting(List<Portion> slices) {
+    /** Ends the reservation, with the rows of its load or with none. They go before all that has waited. */
+    void stopWaiting(Optional<LoadManifest> rows) {
+        locks = locks.map(held -> rows.map(load -> LoadLocks.of(load, Optional.empty()))
+                .orElseGet(() -> LoadLocks.ofBounds(held.load(), List.of())));
         List<Portion> waiting = List.copyOf(queue);
         queue.clear();
-        slices.forEach(this::enqueue);
+        rows.ifPresent(load -> load.portions().forEach(this::enqueue));
         queue.addAll(waiting);
         // Even with nothing in it, there must be a last piece, after which the tables can be read again.
         queue.add(Portion.EMPTY);
@@ -131,6 +145,15 @@ final class LargeLoad {
         return queue.stream().flatMap(portion -> portion.files().stream());
     }
 
+    /** Those from which any coordinator can learn which keys are locked, even after a checkpoint holds their rows. */
+    Stream<LoadFile> filesOfLockedKeys() {
+        return locks
+                .flatMap(LoadLocks::rows)
+                .filter(rows -> rows.keys().hashes().isEmpty())
+                .stream()
+                .flatMap(LoadManifest::files);
+    }
+
     /** All that waits here, unless none of it can be of these keys. */
     Stream<Portion> queuedFor(KeyBounds keys) {
         return bounds.stream().anyMatch(keys::overlaps) ? queue.stream() : Stream.empty();
@@ -144,13 +167,13 @@ final class LargeLoad {
 
     /** Files cannot be divided by key, so another load must go ahead whole, or wait here whole and so be of these tables only. */
     boolean canBeFollowedBy(LoadManifest other) {
-        return !overlaps(other) || progress.tables().containsAll(other.keys().tables());
+        return !mustDefer(other) || progress.tables().containsAll(other.keys().tables());
     }
 
     /** Gives the part of another transaction's changes that goes ahead, and keeps the rest. */
     Portion follow(ChangeBlock changes, KeysWritten keys) {
         progress = progress.withWritesTo(keys.tables());
-        if (bounds.stream().noneMatch(keys::overlaps)) {
+        if (locks.isPresent() || bounds.stream().noneMatch(keys::overlaps)) {
             return new Portion(changes, List.of());
         }
         var ahead = new ChangeBlock.Builder();
@@ -165,7 +188,7 @@ final class LargeLoad {
     /** The same for another load. One that is kept still gives an empty portion, to have a commit point of its own. */
     List<Portion> follow(LoadManifest other) {
         progress = progress.withWritesTo(other.keys().tables());
-        if (!overlaps(other)) {
+        if (!mustDefer(other)) {
             return other.portions();
         }
         var both = new KeyBounds.Builder();
@@ -191,8 +214,8 @@ final class LargeLoad {
         return next;
     }
 
-    private boolean overlaps(LoadManifest other) {
-        return bounds.stream().anyMatch(other.keys()::overlaps);
+    private boolean mustDefer(LoadManifest other) {
+        return locks.isEmpty() && bounds.stream().anyMatch(other.keys()::overlaps);
     }
 
     private boolean isWithinBounds(RowChange change) {

@@ -10,10 +10,12 @@ import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.KeyBounds;
@@ -47,7 +49,13 @@ public final class Ledger implements LogApplier {
     }
 
     /** The input of an epoch. The two are taken together, or a write to a new table could meet an older dataflow. */
-    public record Work(Stretch writes, Journal journal, SetAsides setAside) {}
+    public record Work(Stretch writes, Journal journal, SetAsides setAside, Optional<Twins> twins) {
+        /** What the shards must keep. */
+        public Dataflow dataflow() {
+            Dataflow inForce = setAside.over(journal);
+            return twins.map(some -> some.beside(inForce, journal)).orElse(inForce);
+        }
+    }
 
     record Saved(
             ClusterState state,
@@ -56,13 +64,15 @@ public final class Ledger implements LogApplier {
             SetAsides setAside,
             long publishedAtMillis,
             Optional<Interim> interim,
-            @Since(2) Optional<Semantics> semantics) {}
+            @Since(2) Optional<Semantics> semantics,
+            @Since(2) Optional<TwinnedLoads> twinned) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
     private Optional<Semantics> semantics = Optional.empty();
+    private TwinnedLoads twinned = TwinnedLoads.NONE;
     private long publishedAtMillis;
     private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
@@ -122,6 +132,34 @@ public final class Ledger implements LogApplier {
     /** The one that has yet to enter the backlog whole. */
     public synchronized Optional<LoadInProgress> largeLoad() {
         return transactions.largeLoad().flatMap(LargeLoad::progress);
+    }
+
+    /** Those of the large load, if it has twins. It is the same object for as long as they stay the same. */
+    public synchronized Optional<LoadLocks> locks() {
+        return transactions.locks();
+    }
+
+    /** All the pieces of the transaction, if the part would commit it now unless one of its keys were locked. */
+    public synchronized Optional<List<ChangeBlock>> blocksCommittedBy(WritePart part) {
+        return transactions.blocksCommittedBy(part);
+    }
+
+    /** Whether reads use the epoch before the large load, which a new generation would not have. */
+    public synchronized boolean needsEpochBeforeLoad() {
+        return hasLargeLoad() && (locks().isEmpty() || reservingLoad().isPresent());
+    }
+
+    /** Whether it was built too late to have twins, so that its version must not be read until a large load has ended. */
+    public synchronized boolean lacksTwins(long migration) {
+        return twinned.all().stream().anyMatch(twins -> !twins.migrations().contains(migration));
+    }
+
+    /** The same stores, with its origin in the place of each twin. Twins that have gone are left out. */
+    public synchronized List<StoreId> originsOf(List<StoreId> stores) {
+        return stores.stream()
+                .flatMap(store -> twinned.originOf(store).stream())
+                .distinct()
+                .toList();
     }
 
     /** It may have entered the backlog whole. */
@@ -205,7 +243,11 @@ public final class Ledger implements LogApplier {
         return transactions
                 .backlog()
                 .between(from, to, maxRows, maxBytes)
-                .map(writes -> new Work(writes, journal, setAside.inForceAfter(from)));
+                .map(writes -> new Work(
+                        writes,
+                        journal,
+                        setAside.inForceAfter(from),
+                        writes.load().flatMap(twinned::of)));
     }
 
     /**
@@ -305,8 +347,10 @@ public final class Ledger implements LogApplier {
         Entry entry = Entry.decode(bytes);
         synchronized (this) {
             ClusterState before = state;
+            boolean wasLoading = hasLargeLoad();
             Verdict verdict = apply(term, entry);
             if (verdict.applied()) {
+                reviewTwins(before, wasLoading);
                 chronicle = chronicle.after(entry, before, state);
                 publishedAtMillis = entry.step() instanceof Step.Publish step ? step.atMillis() : publishedAtMillis;
                 if (entry.step() instanceof Step.Publish || entry.step() instanceof Step.PublishInterim) {
@@ -314,6 +358,21 @@ public final class Ledger implements LogApplier {
                 }
             }
             return Codec.encode(verdict);
+        }
+    }
+
+    private void reviewTwins(ClusterState before, boolean wasLoading) {
+        Journal journal = state.journal();
+        if (!twinned.all().isEmpty()) {
+            twinned = twinned.after(state.published().point());
+            // Whatever sets stores aside also takes a number from the journal.
+            if (!journal.equals(before.journal())) {
+                twinned = twinned.keptIn(journal, setAside);
+            }
+        }
+        if (!wasLoading) {
+            locks().ifPresent(held ->
+                    twinned = twinned.with(held.load(), largeLoad().orElseThrow(), journal, setAside));
         }
     }
 
@@ -330,11 +389,11 @@ public final class Ledger implements LogApplier {
         Journal journal = state.journal();
         return switch (entry.step()) {
             case Step.Confirm _ -> Verdict.APPLIED;
-            case Step.AcceptWrites(List<WritePart> parts, long largeRows) ->
+            case Step.AcceptWrites step ->
                 new Verdict(
                         true,
-                        parts.stream()
-                                .map(part -> transactions.accept(part, writableTables(), this::isDurable, largeRows))
+                        step.parts().stream()
+                                .map(part -> transactions.accept(part, writableTables(), this::isDurable, step))
                                 .toList());
             case Step.AdvanceLoad(long rows, Optional<Boolean> dividing) -> {
                 transactions.advanceLoad(rows, dividing.orElse(false));
@@ -476,7 +535,15 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis, interim, semantics);
+        var saved = new Saved(
+                state,
+                transactions.save(),
+                chronicle,
+                setAside,
+                publishedAtMillis,
+                interim,
+                semantics,
+                Optional.of(twinned).filter(some -> !some.equals(TwinnedLoads.NONE)));
         return output -> Codec.write(saved, output);
     }
 
@@ -489,6 +556,7 @@ public final class Ledger implements LogApplier {
         publishedAtMillis = saved.publishedAtMillis;
         interim = saved.interim;
         semantics = saved.semantics;
+        twinned = saved.twinned.orElse(TwinnedLoads.NONE);
         transactions = new Transactions(saved.transactions);
         commitTimes = new CommitTimes();
         noteCommitTime();

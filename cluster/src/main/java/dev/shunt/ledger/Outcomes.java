@@ -41,7 +41,8 @@ final class Outcomes {
     }
 
     Optional<Database.Outcome> find(WritePart.Id transaction) {
-        return Optional.ofNullable(gateways.get(transaction.gateway()).outcomes.get(transaction.sequence()));
+        return Optional.ofNullable(gateways.get(transaction.gateway()))
+                .map(gateway -> gateway.outcomes.get(transaction.sequence()));
     }
 
     void remember(WritePart.Id transaction, Database.Outcome outcome) {

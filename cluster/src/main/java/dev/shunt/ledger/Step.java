@@ -20,15 +20,36 @@ public sealed interface Step {
     /** Changes nothing. That it commits shows that its author was still the coordinator. */
     record Confirm() implements Step {}
 
-    /** A load of {@code largeRows} or more enters the backlog only by {@link AdvanceLoad}. */
-    record AcceptWrites(List<WritePart> parts, long largeRows) implements Step {
+    /**
+     * A load of {@code largeRows} or more enters the backlog only by {@link AdvanceLoad}.
+     *
+     * @param cleared present if such a load gets {@link Twins} and {@link LoadLocks}
+     */
+    record AcceptWrites(
+            List<WritePart> parts, long largeRows, @Since(2) Optional<List<Cleared>> cleared) implements Step {
+        public AcceptWrites(List<WritePart> parts, long largeRows) {
+            this(parts, largeRows, Optional.empty());
+        }
+
         public AcceptWrites(List<WritePart> parts) {
             this(parts, Long.MAX_VALUE);
         }
     }
 
-    /** Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds. */
-    record ReserveLoad(long load, List<KeyBounds> bounds) implements Step {}
+    /** Says that a transaction has none of the keys that this large load has locked. */
+    record Cleared(WritePart.Id transaction, long load) {}
+
+    /**
+     * Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds.
+     *
+     * @param twinned true if it gets {@link Twins} and {@link LoadLocks}
+     */
+    record ReserveLoad(
+            long load, List<KeyBounds> bounds, @Since(2) Optional<Boolean> twinned) implements Step {
+        public ReserveLoad(long load, List<KeyBounds> bounds) {
+            this(load, bounds, Optional.empty());
+        }
+    }
 
     /**
      * Lets so many more rows of the large load into the backlog, if there still is one.

@@ -113,7 +113,11 @@ final class Transactions {
 
     /** Those of the committed loads that no checkpoint holds, each load's in order. One that is divided comes again for each part. */
     Stream<LoadFile> files() {
-        return Stream.concat(backlog.files(), largeLoad.stream().flatMap(LargeLoad::files));
+        return Stream.of(
+                        largeLoad.stream().flatMap(LargeLoad::filesOfLockedKeys),
+                        backlog.files(),
+                        largeLoad.stream().flatMap(LargeLoad::files))
+                .flatMap(files -> files);
     }
 
     /** Moves about so many rows of the large load into the backlog, or all that are left. */
@@ -121,9 +125,42 @@ final class Transactions {
         for (long moved = 0; moved < rows && canAdvanceLoad(); ) {
             Portion next = largeLoad.get().release(dividing ? rows - moved : Long.MAX_VALUE);
             moved += next.range().map(range -> range.to() - range.from()).orElse(next.rows());
+            Optional<LoadManifest> locked = locks().flatMap(LoadLocks::rows);
             largeLoad = largeLoad.filter(load -> load.progress().isPresent());
             backlog.addOfLargeLoad(next, loadInProgress());
+            if (largeLoad.isEmpty()) {
+                // Whoever has read one of its keys from a twin has not seen it, though at a later point than its
+                // commit.
+                locked.ifPresent(load -> recentKeys.add(backlog.end(), load.keys()));
+            }
         }
+    }
+
+    Optional<LoadLocks> locks() {
+        return largeLoad.flatMap(LargeLoad::locks);
+    }
+
+    /** All the pieces of the transaction that this part would commit now, if it is not the load that holds the locks. */
+    Optional<List<ChangeBlock>> blocksCommittedBy(WritePart part) {
+        Staged earlier = staged.get(part.transaction());
+        var blocks = new ArrayList<>(earlier == null ? List.of() : earlier.blocks);
+        blocks.add(part.changes());
+        return Optional.<List<ChangeBlock>>of(blocks)
+                .filter(_ -> part.commitIf().isPresent()
+                        && part.index() == blocks.size() - 1
+                        && outcomes.find(part.transaction()).isEmpty()
+                        && !hasReserved(part));
+    }
+
+    private boolean isLockedOut(WritePart part, List<ChangeBlock> blocks, Step.AcceptWrites step) {
+        return !hasReserved(part)
+                && locks().filter(held -> !step.cleared()
+                                .orElse(List.of())
+                                .contains(new Step.Cleared(part.transaction(), held.load())))
+                        .filter(held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
+                                .map(hashes -> hashes.length > 0)
+                                .orElse(true))
+                        .isPresent();
     }
 
     boolean canAdvanceLoad() {
@@ -148,7 +185,7 @@ final class Transactions {
     /** False if it was not open. */
     boolean abandonLoad(long load) {
         if (reservingLoad().equals(Optional.of(load))) {
-            largeLoad.orElseThrow().stopWaiting(List.of());
+            largeLoad.orElseThrow().stopWaiting(Optional.empty());
         }
         return loads.close(load);
     }
@@ -189,7 +226,7 @@ final class Transactions {
         staged.remove(transaction);
     }
 
-    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable, long largeRows) {
+    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable, Step.AcceptWrites step) {
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
             return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
@@ -198,7 +235,7 @@ final class Transactions {
         if (known.isPresent()) {
             return new WriteResult.Decided(known.get());
         }
-        if (mustWait(part, largeRows)) {
+        if (mustWait(part, step.largeRows())) {
             return new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
         }
         var blocks = new ArrayList<>(staged.containsKey(id) ? staged.get(id).blocks : List.of());
@@ -212,6 +249,9 @@ final class Transactions {
             staged.put(id, new Staged(id, part.totalBytes(), blocks));
             return new WriteResult.Staged();
         }
+        if (isLockedOut(part, blocks, step)) {
+            return new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
+        }
         staged.remove(id);
         if (part.deletions().filter(this::needsRecount).isPresent()) {
             // Its load stays open, for the next try.
@@ -222,19 +262,14 @@ final class Transactions {
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
         Outcome outcome =
-                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, largeRows);
+                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, step);
         if (outcome instanceof Outcome.Committed(CommitPoint point)) {
             recentDeletions.ifPresent(recent -> deletedBy(part, blocks)
                     .filter(keys -> !keys.bounds().isEmpty())
                     .forEach(keys -> recent.add(point, keys)));
         }
         if (hasReserved(part)) {
-            largeLoad
-                    .orElseThrow()
-                    .stopWaiting(
-                            outcome instanceof Outcome.Committed
-                                    ? part.load().orElseThrow().portions()
-                                    : List.of());
+            largeLoad.orElseThrow().stopWaiting(part.load().filter(_ -> outcome instanceof Outcome.Committed));
         }
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
@@ -256,7 +291,7 @@ final class Transactions {
     }
 
     private Outcome decide(
-            List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, long largeRows) {
+            List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, Step.AcceptWrites step) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
@@ -273,7 +308,9 @@ final class Transactions {
         if (conditions.sourceOffset().isEmpty()
                 || conditions.load().isPresent()
                 || blocks.getFirst().rows() > 0) {
-            conditions.load().ifPresentOrElse(load -> append(load, largeRows), () -> append(blocks));
+            conditions
+                    .load()
+                    .ifPresentOrElse(load -> append(load, conditions.sourceOffset(), step), () -> append(blocks));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
@@ -298,10 +335,11 @@ final class Transactions {
         }
     }
 
-    private void append(LoadManifest load, long largeRows) {
+    private void append(LoadManifest load, Optional<SourceOffset> offset, Step.AcceptWrites step) {
         List<Portion> portions;
-        if (load.rows() >= largeRows) {
-            largeLoad = Optional.of(new LargeLoad(backlog.end(), load));
+        if (load.rows() >= step.largeRows()) {
+            largeLoad = Optional.of(
+                    new LargeLoad(backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, offset))));
             portions = List.of(Portion.EMPTY);
         } else {
             portions = largeLoad.map(large -> large.follow(load)).orElseGet(load::portions);

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * A large load of which some slices, but not all, lie before a commit point. Whatever depends on its tables is then in
- * no state that a read may see. Everything else is as all the transactions up to that point have left it.
+ * no state that a read may see, so reads use its twins. Everything else is as all the transactions up to that point have left it.
  *
  * @param from the point just before the load
  * @param writtenSince the tables that other transactions have written after that

@@ -3,6 +3,9 @@ package dev.shunt.protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
@@ -13,6 +16,7 @@ import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
 public interface ToCoordinator {
@@ -81,6 +85,19 @@ public interface ToCoordinator {
         public Frontier(Publication publication, List<NodeId> leaders) {
             this(publication, leaders, Optional.empty(), Optional.empty());
         }
+
+        /** The store from which reads take this one's rows: its twin if it has one. */
+        public StoreId readFrom(StoreId store) {
+            return interim.map(epoch -> epoch.readFrom(store)).orElse(store);
+        }
+
+        /** The shapes of the stores that a flow reads, under the numbers that {@link #readFrom} gives. */
+        public Dataflow storesReadBy(Flow flow, Function<StoreId, Store> stores) {
+            return new Dataflow(flow.source()
+                    .stores()
+                    .map(id -> stores.apply(id).shapeFor(readFrom(id)))
+                    .toList());
+        }
     }
 
     /** With {@code held}, the layout also has those migrations' new versions. It is refused if one of them has ended. */
@@ -106,7 +123,7 @@ public interface ToCoordinator {
      *
      * @param usable the nodes that are up and are not leaving
      * @param holders by shard; the first is the one that will most likely compute it
-     * @param hashesWanted whether some transaction may be open that has read in order to write
+     * @param hashesWanted whether some transaction may be open that has read in order to write, or a large load has locked keys
      */
     record Routes(
             long load,

@@ -150,7 +150,8 @@ public interface ToWorker {
             List<Portion> writes,
             boolean endsTransaction,
             BuildOrder builds,
-            WorkLimit limit) {}
+            WorkLimit limit,
+            @Since(2) Optional<Long> loadKeptFromTwins) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(

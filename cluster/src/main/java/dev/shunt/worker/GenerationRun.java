@@ -15,6 +15,7 @@ import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
@@ -161,7 +162,7 @@ final class GenerationRun {
         var result = new CompletableFuture<EpochReport>();
         running = result;
         Futures.forward(
-                gather(order.writes())
+                gather(order)
                         .thenApplyAsync(blocks -> unpack(order, blocks), threads.compute())
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
                         .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
@@ -217,31 +218,51 @@ final class GenerationRun {
 
     private record Input(Optional<Dataflow> dataflow, Map<ShardId, List<RowChange>> changes) {}
 
-    private CompletableFuture<List<ChangeBlock>> gather(List<Portion> writes) {
-        var blocks = new ArrayList<CompletableFuture<ChangeBlock>>();
-        for (Portion portion : writes) {
-            blocks.add(CompletableFuture.completedFuture(portion.changes()));
-            portion.files()
-                    .forEach(file -> blocks.add(
-                            loadFiles.read(file, start.leaders()).thenApply(all -> portion.select(file, all))));
+    private record Gathered(ChangeBlock changes, boolean alsoForTwins) {}
+
+    private CompletableFuture<List<Gathered>> gather(ToWorker.RunEpoch order) {
+        var blocks = new ArrayList<CompletableFuture<Gathered>>();
+        for (Portion portion : order.writes()) {
+            blocks.add(CompletableFuture.completedFuture(new Gathered(portion.changes(), true)));
+            for (LoadFile file : portion.files()) {
+                boolean alsoForTwins = !order.loadKeptFromTwins()
+                        .equals(Optional.of(file.name().load()));
+                blocks.add(loadFiles
+                        .read(file, start.leaders())
+                        .thenApply(all -> new Gathered(portion.select(file, all), alsoForTwins)));
+            }
         }
         return Futures.all(blocks);
     }
 
     /** A file that was cut for other leaders also has rows of shards that are not led here. */
-    private Input unpack(ToWorker.RunEpoch order, List<ChangeBlock> blocks) {
+    private Input unpack(ToWorker.RunEpoch order, List<Gathered> blocks) {
+        Optional<Dataflow> next = order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class));
+        Map<StoreId, StoreId> twins =
+                order.loadKeptFromTwins().isEmpty() ? Map.of() : twinsOfTables(next.orElse(dataflow));
         var changes = new HashMap<ShardId, List<RowChange>>();
         led.forEach(shard -> changes.put(shard, new ArrayList<>()));
-        for (ChangeBlock block : blocks) {
-            block.forEach(change -> {
+        for (Gathered block : blocks) {
+            block.changes.forEach(change -> {
                 List<RowChange> own =
                         changes.get(new ShardId(change.shard(start.leaders().size())));
                 if (own != null) {
                     own.add(change);
+                    if (block.alsoForTwins && twins.containsKey(change.table())) {
+                        own.add(new RowChange(twins.get(change.table()), change.key(), change.row()));
+                    }
                 }
             });
         }
-        return new Input(order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class)), changes);
+        return new Input(next, changes);
+    }
+
+    private static Map<StoreId, StoreId> twinsOfTables(Dataflow dataflow) {
+        var twins = new HashMap<StoreId, StoreId>();
+        dataflow.stores().stream()
+                .filter(Store.Table.class::isInstance)
+                .forEach(table -> table.forkOf().ifPresent(origin -> twins.put(origin, table.id())));
+        return twins;
     }
 
     private CompletableFuture<EpochOutcome> compute(ToWorker.RunEpoch order, Input input) {

@@ -156,6 +156,10 @@ public final class EventDrivenGateway implements Worker.Readers {
                 .whenComplete((_, _) -> pins.endAsking(asking));
     }
 
+    public CompletableFuture<ToCoordinator.Pending> pending(StoreId table, byte[] key) {
+        return ask(ToCoordinator.PENDING, ToCoordinator.FindPending.of(table, List.of(key)));
+    }
+
     public void release(Pinned pinned) {
         pins.release(pinned.frontier.publication().epoch());
         pinned.frontier.beforeLoad().ifPresent(before -> pins.release(before.epoch()));
@@ -176,13 +180,13 @@ public final class EventDrivenGateway implements Worker.Readers {
                 .map(freeze -> freeze.redirect(relation, listed))
                 .orElse(listed);
         for (Flow flow : readable.flows()) {
-            Dataflow stores = Dataflow.readBy(
-                    flow.source(),
-                    id -> pinned.stores.get(pinned.frontier.publication().originOf(id)));
+            Dataflow stores = pinned.frontier.storesReadBy(
+                    flow, id -> pinned.stores.get(pinned.frontier.publication().originOf(id)));
             shards.forEach((node, led) -> pages.add(transport.call(
                     node,
                     ToWorker.OPEN_SCAN,
-                    new ToWorker.OpenScan(epoch, led, flow, stores, everyKey, Optional.empty(), 0))));
+                    new ToWorker.OpenScan(
+                            epoch, led, flow.over(pinned.frontier::readFrom), stores, everyKey, Optional.empty(), 0))));
         }
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
     }

@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
@@ -17,6 +18,8 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,7 @@ class WriteSenderTest implements Transport {
     private final List<NodeId> askedForFrontier = new ArrayList<>();
     private final CoordinatorLink link = new CoordinatorLink(this);
     private boolean loading;
+    private boolean cancelled;
     private boolean firstCoordinatorDies;
 
     @Test
@@ -54,6 +58,18 @@ class WriteSenderTest implements Transport {
         assertThat(askedForFrontier).containsExactly(new NodeId(1), new NodeId(2));
     }
 
+    /** Later writes would be seen without it. */
+    @Test
+    void itIsNotAcknowledgedIfTheWaitEndsEarly() {
+        loading = true;
+        cancelled = true;
+
+        assertThatThrownBy(this::commitALoad)
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.OUTCOME_UNKNOWN))
+                .hasMessageContaining("was committed");
+    }
+
     private void commitALoad() {
         link.learn(new NodeId(1));
         var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
@@ -73,6 +89,9 @@ class WriteSenderTest implements Transport {
     public <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request) {
         if (endpoint.equals(ToCoordinator.FRONTIER)) {
             askedForFrontier.add(to);
+            if (cancelled) {
+                return CompletableFuture.failedFuture(CoordinatorLink.cancelled());
+            }
             return firstCoordinatorDies && to.number() == 1
                     ? CompletableFuture.failedFuture(new TransportException("it has died"))
                     : CompletableFuture.completedFuture(null);

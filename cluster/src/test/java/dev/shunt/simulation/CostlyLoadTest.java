@@ -12,6 +12,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.Store;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.Portion;
@@ -24,12 +25,14 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,8 +150,8 @@ class CostlyLoadTest {
         assertThat(cluster.state().journal().queue().find(queued.id())).isEmpty();
     }
 
+    /** K11 and A8. */
     @Test
-    @ExpectedToFail("K11, A8: a write to the table of a large load shows only when that has ended")
     void aWriteToTheTableOfALoadShowsWithinTenSeconds() {
         costlyLoad(ALWAYS_LARGE_ROWS + 100);
         world.runFor(ofSeconds(3));
@@ -160,8 +163,8 @@ class CostlyLoadTest {
         assertThat(reading.rows().getOrDefault("orders", List.of())).contains(List.of(FIRST_KEY - 1, 1, 50));
     }
 
+    /** A9. */
     @Test
-    @ExpectedToFail("A9: after a failover, the tables of a large load cannot be read until it has ended")
     void theTableOfALoadCanBeReadAfterAFailover() {
         costlyLoad(2 * ALWAYS_LARGE_ROWS);
         world.runFor(ofSeconds(3));
@@ -179,8 +182,6 @@ class CostlyLoadTest {
 
     /** One long load stands for many, as leaders move between two only if a checkpoint happens to fall there. */
     @Test
-    @ExpectedToFail(
-            "While large loads follow one another, a restarted node leads no shard and the cluster is not healthy")
     void aRestartedNodeLeadsAgainThoughLargeLoadsGoOn() {
         var node = new NodeId(2);
         cluster.crash(node);
@@ -194,6 +195,132 @@ class CostlyLoadTest {
         assertThat(leads(node) && await(cluster.operator.status()).healthy())
                 .as("it leads a shard, and the cluster is healthy")
                 .isTrue();
+    }
+
+    /** The load has the even keys. The audits check every read, and that no write goes before one that it overwrites. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void writesBetweenTheKeysOfALoadAreTakenAndShownInTimeThroughCrashes(int firstVictim) {
+        CommitPoint load = costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        int crashes = 0;
+        for (int step = 0; !cluster.state().published().point().covers(load); step++) {
+            if (step % 6 == 3 && crashes < 3) {
+                var victim = new NodeId((firstVictim + crashes++) % 3);
+                cluster.crash(victim);
+                world.runFor(ofSeconds(3));
+                cluster.revive(victim);
+                world.runFor(ofSeconds(5));
+            }
+            int key = FIRST_KEY + 1 + 2 * world.between(0, 20) * 150;
+            Put order = step % 4 == 3 ? put("orders", key) : put("orders", key, step % 8, 1 + step % 99, 1);
+            CommitPoint point = ((Outcome.Committed) world.await(
+                            "a write",
+                            Rehearsal.FRESHNESS,
+                            client().write(basis, List.of(order, put("customers", step % 8, 1 + step % 3)))))
+                    .point();
+            world.runUntil(
+                    "its epoch",
+                    Rehearsal.FRESHNESS,
+                    () -> ledger().latest().point().covers(point));
+            await(client().readLatest(false, Duration.ZERO, _ -> true).exceptionally(_ -> null));
+        }
+        await(client().read(true, Duration.ZERO, _ -> true));
+
+        assertThat(crashes).isEqualTo(3);
+        assertThat(world.counts()).containsKeys("read: of twins", "write: between the keys of a large load");
+    }
+
+    @Test
+    void aSmallLoadBetweenTheKeysOfALargeOneShowsInTime() {
+        costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+
+        world.await("the small load", Rehearsal.FRESHNESS, client().load(basis, orders(FIRST_KEY + 1, 1)));
+        world.runFor(Rehearsal.FRESHNESS);
+
+        Client.Reading reading = awaitAtOnce(client().readLatest(false, Duration.ZERO, _ -> true));
+        assertThat(reading.ofTwins()).isTrue();
+        assertThat(reading.rows().get("orders")).anyMatch(row -> row.getFirst() == FIRST_KEY + 1);
+    }
+
+    /** Its first rows are in a checkpoint by then, and the coordinator that committed it is gone. */
+    @Test
+    void aWriteOfAKeyOfTheLoadIsNeverSeenBeforeItAndWins() {
+        CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runUntil(
+                "a checkpoint",
+                PATIENCE,
+                () -> cluster.state().checkpoint().point().position() > load.position() + 10);
+        for (NodeId node : cluster.nodes()) {
+            cluster.crash(node);
+            cluster.revive(node);
+        }
+
+        CompletableFuture<Outcome> write = client().write(basis, List.of(put("orders", FIRST_KEY, 1, 77, 1)));
+        world.runFor(Rehearsal.FRESHNESS);
+        assertThat(await(client().readLatest(false, Duration.ZERO, _ -> true)).ofTwins())
+                .isTrue();
+        await(write);
+
+        assertThat(await(client().read(true, Duration.ZERO, _ -> true)).rows().get("orders"))
+                .contains(List.of(FIRST_KEY, 1, 77));
+    }
+
+    /** If it counted a row as the load leaves it, its connection could then read that row as it was before. */
+    @Test
+    void aDeleteCountsAKeyOfTheLoadOnlyAfterItAndAnyOtherAtOnce() {
+        costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        Store.Table orders = basis.catalog().tables().get("orders").store();
+        LongFunction<CompletableFuture<?>> count = id -> client().gateway()
+                .pending(orders.id(), EngineRig.delete(orders, id).key());
+
+        CompletableFuture<?> locked = count.apply(FIRST_KEY + 2);
+        awaitInTime(count.apply(FIRST_KEY + 1));
+        await(locked);
+
+        assertThat(ledger().hasLargeLoad()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("P10: a write of a row that a large load writes too waits until the load has ended")
+    void aWriteOfAKeyOfTheLoadIsTakenWithinTenSeconds() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+
+        CompletableFuture<Outcome> write = client().write(basis, List.of(put("orders", FIRST_KEY, 1, 77, 1)));
+        world.runFor(Rehearsal.FRESHNESS);
+
+        assertThat(write).isDone();
+    }
+
+    @Test
+    void aHeldVersionStaysFreshDuringALoadAndCanBePromoted() {
+        MigrationReport held = await(
+                cluster.operator.follow(regroup(new PlanOptions(false, false, true, Optional.empty()).holding(true))));
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
+        awaitInTime(client().readLatest(true, Duration.ZERO, _ -> true));
+
+        assertThat(awaitInTime(cluster.operator.promote(held.id())).phase()).isEqualTo(Phase.DONE);
+
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 2, 1, 50, 1))));
+        assertThat(awaitInTime(client().readLatest(true, Duration.ZERO, _ -> true))
+                        .ofTwins())
+                .isTrue();
+        assertThat(world.counts()).containsKey("read: of a held version's twins");
+    }
+
+    private CommitPoint costlyLoadOfEvenKeys(int rows) {
+        chargeForRows();
+        return pointOf(client().load(
+                        basis,
+                        orders(FIRST_KEY, 2 * rows).stream()
+                                .filter(order -> order.id() % 2 == 0)
+                                .toList()));
+    }
+
+    private <T> T awaitInTime(CompletableFuture<T> future) {
+        return world.await("an answer", Rehearsal.FRESHNESS, future);
     }
 
     private boolean leads(NodeId node) {

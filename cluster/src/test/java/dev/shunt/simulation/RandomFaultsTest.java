@@ -34,6 +34,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void readsDuringALongLoadHaveEveryWriteButItThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withLongLoads);
+    }
+
+    @Test
     void everyPromiseHoldsWhileNodesAreAlsoSlow() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.within;
 
@@ -7,6 +8,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.World;
@@ -71,16 +73,44 @@ final class RandomRun {
     /** Loads of a few rows count as large, so other writes and reads come between their slices. */
     static World withLargeLoads(long seed) {
         var world = new World(seed);
-        Setup drawn = Setup.draw(world);
+        new RandomRun(world, withTinyLoads(world, Setup.draw(world)), seed % 2 == 0, seed % 3 == 0, true).run();
+        return world;
+    }
+
+    /** Epochs are slow too, so that the loads last for seconds, and faults, migrations and heavy writes meet their twins. */
+    static World withLongLoads(long seed) {
+        var world = new World(seed);
+        boolean heavy = seed % 4 == 1;
+        Setup setup = withTinyLoads(world, Setup.draw(world));
+        var run = new RandomRun(
+                world,
+                seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup,
+                seed % 2 == 0,
+                seed % 3 == 0 && !heavy,
+                true);
+        run.team = seed % 4 == 0;
+        Duration rowCost = ofMillis(world.between(100, 700));
+        run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                        && !run.ending
+                        && epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0)
+                ? rowCost
+                : Duration.ZERO);
+        if (heavy) {
+            run.runWithHeavyWrites();
+        } else {
+            run.run();
+        }
+        return world;
+    }
+
+    private static Setup withTinyLoads(World world, Setup drawn) {
         Limits limits = drawn.limits();
-        var tiny = new Limits(
+        return drawn.with(new Limits(
                 limits.backlogBytes(),
                 world.between(1, 2),
                 limits.fillRowsPerShard(),
                 limits.fanOutEntries(),
-                world.between(2, 5));
-        new RandomRun(world, drawn.with(tiny), seed % 2 == 0, seed % 3 == 0, true).run();
-        return world;
+                world.between(2, 5)));
     }
 
     /** Nodes also get slow, and the storm lasts long enough for some to get their work back. */
@@ -105,13 +135,16 @@ final class RandomRun {
     /** Writes also overwhelm views, which are set aside and built again among the migrations. */
     static World withHeavyWrites(long seed) {
         var world = new World(seed);
-        var run = new RandomRun(world, seed % 2 == 0, seed % 5 == 0, seed % 3 == 0);
-        var heavy = new HeavyWrites(run.cluster);
-        run.atEnd = heavy::end;
-        run.run();
-        heavy.awaitReturnOfAllViews();
-        Calm.settle(run.cluster, CompletableFuture.completedFuture(null));
+        new RandomRun(world, seed % 2 == 0, seed % 5 == 0, seed % 3 == 0).runWithHeavyWrites();
         return world;
+    }
+
+    private void runWithHeavyWrites() {
+        var heavy = new HeavyWrites(cluster);
+        atEnd = heavy::end;
+        run();
+        heavy.awaitReturnOfAllViews();
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     /** Prints the fingerprints of some seeds, for comparing with another process's. */

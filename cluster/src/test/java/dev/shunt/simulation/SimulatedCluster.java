@@ -12,6 +12,7 @@ import dev.shunt.health.Canaries;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.load.KeyReader;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.audit.Audits;
@@ -232,7 +233,8 @@ final class SimulatedCluster implements Observer {
                 setup.shape(),
                 setup.limits(),
                 background,
-                new NoSources());
+                new NoSources(),
+                new KeyReader(loadFiles, MemoryKeyHashes::new, background));
 
         var client = new Client(world, audits, gateway, loads);
         members.put(node, new Member(process, coordinatorThread, replicas, client));

@@ -8,9 +8,14 @@ import java.util.function.Supplier;
  * A large transaction in the middle of which a snapshot lies.
  *
  * @param from the point just before it
- * @param unreadable the tables and views that depend on what it writes, and must not be read from that snapshot
+ * @param affected the tables and views that depend on what it writes. The snapshot shows them with every write but it
+ * @param unreadable those of them that have no twins, and so must not be read from the snapshot at all
  * @param changed the tables and views that other transactions have changed since {@code from}
  * @param before opens a snapshot of that point, for as long as the first is open; empty if the point has been lost
  */
 public record UnfinishedLoad(
-        CommitPoint from, Set<String> unreadable, Set<String> changed, Optional<Supplier<Snapshot>> before) {}
+        CommitPoint from,
+        Set<String> affected,
+        Set<String> unreadable,
+        Set<String> changed,
+        Optional<Supplier<Snapshot>> before) {}

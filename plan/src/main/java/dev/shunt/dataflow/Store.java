@@ -3,6 +3,7 @@ package dev.shunt.dataflow;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,6 +17,12 @@ public sealed interface Store {
     List<Integer> keyColumns();
 
     int partitionWidth();
+
+    /**
+     * If present, a shard that first meets this store starts it as a copy-on-write fork of that one, as it stands
+     * before the epoch. The two have the same shape, but for accumulators that only one of them names.
+     */
+    Optional<StoreId> forkOf();
 
     /** Only what reading it takes, for a store of this shape that is called {@code id}. */
     default Store shapeFor(StoreId id) {
@@ -44,12 +51,6 @@ public sealed interface Store {
         List<StoreInput> inputs();
 
         /**
-         * If present, a shard that first meets this store starts it as a copy-on-write fork of that one, as it stands
-         * before the epoch. The two have the same shape, but for accumulators that only one of them names.
-         */
-        Optional<StoreId> forkOf();
-
-        /**
          * Whether what a backfill builds can lie under it as it is. A check's inputs may differ in width, and a window keeps
          * its results with its rows, so those two take it as changes.
          */
@@ -63,8 +64,18 @@ public sealed interface Store {
      * A base table. Its rows are slots: a column keeps its slot for life, and a new column takes a new one.
      *
      * @param missingValues for each slot, what a row written before the slot existed holds there
+     * @param forkOf present only for the twin of a table that a large load writes
      */
-    record Table(StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues) implements Store {
+    record Table(
+            StoreId id,
+            List<Integer> keyColumns,
+            List<Expression.Constant> missingValues,
+            @Since(2) Optional<StoreId> forkOf)
+            implements Store {
+        public Table(StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues) {
+            this(id, keyColumns, missingValues, Optional.empty());
+        }
+
         @Override
         public int partitionWidth() {
             return keyColumns.size();

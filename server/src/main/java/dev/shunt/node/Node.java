@@ -12,6 +12,8 @@ import dev.shunt.gateway.Gateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.LocalHardware;
 import dev.shunt.load.FolderLoadDisk;
+import dev.shunt.load.HashFile;
+import dev.shunt.load.KeyReader;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
@@ -124,13 +126,14 @@ public final class Node {
 
         replicas.startScrubbing(newestShape::get);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
+        var scratch = new Scratch(folder.scratch());
         var gateway = new Gateway(
                 incarnation,
                 transport,
                 loadFiles,
                 memory.maxWriteBytes(),
                 new SpillSpace(folder.path()),
-                new Scratch(folder.scratch()),
+                scratch,
                 newestShape::get);
         var canaries = new Canaries(
                 new ThreadLoop("canaries"),
@@ -165,7 +168,8 @@ public final class Node {
                 new Sources(
                         gateway,
                         coordinator.ledger()::sourceOffsets,
-                        () -> coordinator.ledger().state().catalogOfTheClock()));
+                        () -> coordinator.ledger().state().catalogOfTheClock()),
+                new KeyReader(loadFiles, () -> new HashFile(scratch), background));
 
         var directory = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
             connect(known, transport, log);

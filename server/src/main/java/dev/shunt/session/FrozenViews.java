@@ -26,7 +26,7 @@ final class FrozenViews {
     /** The tables and views that are behind a large transaction, or are set aside and have yet to catch up. */
     static List<String> catchingUp(Snapshot snapshot) {
         Set<String> loading =
-                snapshot.unfinishedLoad().map(UnfinishedLoad::unreadable).orElse(Set.of());
+                snapshot.unfinishedLoad().map(UnfinishedLoad::affected).orElse(Set.of());
         return snapshot.setAside().isEmpty() && loading.isEmpty()
                 ? List.of()
                 : snapshot.catalog().relations().keySet().stream()

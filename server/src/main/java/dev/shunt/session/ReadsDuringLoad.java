@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses the point for a statement that comes while a large transaction is being applied. What does not depend on that
- * is read at the newest point. What does is read at the point before it, which is still fresh until somebody else writes.
+ * Chooses the point for a statement that comes while a large transaction is being applied. What has twins, or does not
+ * depend on that, is read at the newest point. The rest, as when an upgrade has yet to be finished, is read at the point
+ * before it, which is still fresh until somebody else writes.
  * A statement, or a repeatable read, for which neither point is right waits until the large transaction has ended.
  */
 record ReadsDuringLoad(Transaction transaction, Client client) {

@@ -114,6 +114,7 @@ public final class Reports {
                         status.committedPoint(),
                         status.publishedPoint()));
         status.awaiting().ifPresent(text::add);
+        status.largeTransaction().ifPresent(progress -> text.add("Meanwhile " + progress + "."));
         status.nodes()
                 .forEach(node -> node.slow()
                         .ifPresent(resource -> text.add("The %s of node %d is slow, so other nodes do its work."

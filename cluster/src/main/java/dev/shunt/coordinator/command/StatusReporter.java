@@ -99,23 +99,30 @@ final class StatusReporter {
                                         .withViewsIn(state.journal().live())
                                         .stream()
                                         .map(group -> describe(group, catalog)),
-                                term.ledger().interim().stream().map(interim -> describe(interim, catalog)))
+                                term.ledger().interim().stream()
+                                        .map(interim -> describe(interim, catalog))
+                                        .filter(stale -> !stale.views().isEmpty()))
                         .toList(),
-                awaiting());
+                awaiting(),
+                term.ledger().interim().map(_ -> describeLoad()));
     }
 
     private StatusApi.StaleViews describe(Interim interim, Catalog catalog) {
         return new StatusApi.StaleViews(
                 interim.unreadableIn(catalog),
                 false,
-                term.ledger().reservingLoad().isPresent()
-                        ? "a large transaction is reading its rows"
-                        : String.format(
-                                Locale.ROOT,
-                                "a large transaction is being applied, with %,d rows to go",
-                                term.ledger().queuedRows()),
+                describeLoad(),
                 Optional.of(interim.from().position()),
                 loadLag.seconds());
+    }
+
+    private String describeLoad() {
+        return term.ledger().reservingLoad().isPresent()
+                ? "a large transaction is reading its rows"
+                : String.format(
+                        Locale.ROOT,
+                        "a large transaction is being applied, with %,d rows to go",
+                        term.ledger().queuedRows());
     }
 
     private StatusApi.StaleViews describe(SetAside group, Catalog catalog) {

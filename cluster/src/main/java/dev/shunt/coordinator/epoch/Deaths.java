@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Finds the stores in which nodes have twice run out of memory. One death may be chance, as a query can take the heap too. */
@@ -23,15 +24,19 @@ final class Deaths {
     /**
      * Each death counts once, and a store that is returned starts again from none.
      *
+     * @param origins gives the stores that answer for those of an epoch, among which there may be twins
      * @param computed whether the store is being kept fresh or built
      * @param built whether a migration builds it. If not, the backfill that a node died in is over
      */
     List<StoreId> culprits(
-            Map<NodeId, ToWorker.Report> reports, Predicate<StoreId> computed, Predicate<StoreId> built) {
+            Map<NodeId, ToWorker.Report> reports,
+            UnaryOperator<List<StoreId>> origins,
+            Predicate<StoreId> computed,
+            Predicate<StoreId> built) {
         reports.forEach((node, report) -> report.deaths().orElse(List.of()).stream()
                 .filter(death -> seen.add(new Known(node, death)))
                 .flatMap(death -> Stream.concat(
-                                death.inEpoch().stream(),
+                                origins.apply(death.inEpoch()).stream(),
                                 death.inBackfill().stream().filter(built))
                         .distinct())
                 .forEach(store -> counts.merge(store, 1, Integer::sum)));

@@ -20,6 +20,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
+import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
@@ -58,7 +59,8 @@ final class EpochDriver {
     private Optional<Stage> stage = Optional.empty();
     private Optional<BuildDriver> fills = Optional.empty();
     private List<MigrationBuild> builds = List.of();
-    private Optional<Dataflow> unsent = Optional.empty();
+    private boolean unsent;
+    private Optional<Twins> twins = Optional.empty();
     private Duration writesTakenAt;
     private boolean busy = true;
     private boolean caughtUp;
@@ -169,7 +171,7 @@ final class EpochDriver {
 
     private void reviewWrites(boolean urgent) {
         Journal journal = term.state().journal();
-        boolean redefined = unsent.isPresent()
+        boolean redefined = unsent
                 || !stage.equals(Optional.of(Stage.of(journal, term.ledger().setAside())))
                 || !served.equals(heldBy(journal));
         boolean due = urgent
@@ -218,8 +220,10 @@ final class EpochDriver {
         epoch = epoch.next();
         failures.epochStarted(point, work.writes(), piece.changeRows());
         loadFeed.taken(work.writes());
-        Optional<Dataflow> dataflow = unsent;
-        unsent = Optional.empty();
+        Optional<Dataflow> dataflow =
+                unsent || !twins.equals(work.twins()) ? Optional.of(work.dataflow()) : Optional.empty();
+        unsent = false;
+        twins = work.twins();
         served = heldBy(work.journal());
         Consumer<List<EpochReport>> done = reports -> {
             Duration took = term.loop().since(startedAt);
@@ -252,7 +256,8 @@ final class EpochDriver {
                                         piece.changeRows()
                                                 * Collections.frequency(
                                                         workers.generation().leaders(), node),
-                                        term.limits().fanOutEntries())),
+                                        term.limits().fanOutEntries()),
+                                work.twins().map(Twins::load)),
                         done));
     }
 
@@ -268,7 +273,7 @@ final class EpochDriver {
             pace.loads().forget();
         }
         stage = next;
-        unsent = Optional.of(work.setAside().over(journal));
+        unsent = true;
         if (!sameBuilds) {
             builds = journal.filling().stream().map(this::buildOf).toList();
             fills = builds.isEmpty()
@@ -298,14 +303,16 @@ final class EpochDriver {
         trackBuilds(
                 reports,
                 Optional.of(point).filter(_ -> publishable && writes.load().isEmpty()),
-                failures);
+                failures.stream()
+                        .filter(failure -> !StoreId.isTwin(failure.check()))
+                        .toList());
         if (publishable && (writes.load().isEmpty() || !caughtUp || loadFeed.needsInterim())) {
             caughtUp = true;
             var publication = new Publication(
                     epoch,
                     point,
                     work.journal().live().number(),
-                    failures,
+                    work.twins().map(some -> some.asRead(failures)).orElse(failures),
                     work.journal().freeze().map(this::revised),
                     served,
                     builds.stream()
@@ -317,7 +324,12 @@ final class EpochDriver {
             workers.record(
                     writes.load()
                             .<Step>map(load -> new Step.PublishInterim(
-                                    Interim.of(publication, load, work.journal().possibleDataflows()), now))
+                                    Interim.of(
+                                            publication,
+                                            load,
+                                            work.journal().possibleDataflows(),
+                                            work.twins().map(Twins::byOrigin)),
+                                    now))
                             .orElseGet(() -> new Step.Publish(publication, now)),
                     () -> {});
         }
@@ -379,8 +391,12 @@ final class EpochDriver {
         }
     }
 
-    private static List<Long> heldBy(Journal journal) {
-        return journal.held().stream().map(held -> held.migration().id()).toList();
+    /** One that was built too late for the twins of a large load is served only after that. */
+    private List<Long> heldBy(Journal journal) {
+        return journal.held().stream()
+                .map(held -> held.migration().id())
+                .filter(id -> !term.ledger().lacksTwins(id))
+                .toList();
     }
 
     private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {

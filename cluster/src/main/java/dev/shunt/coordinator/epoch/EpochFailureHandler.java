@@ -131,17 +131,22 @@ final class EpochFailureHandler {
         if (failure.isEmpty() || last.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        // What is too much for a twin is put down to its origin, with which it goes.
+        List<StoreId> stores = term.ledger().originsOf(failure.get().stores());
+        if (stores.isEmpty() && !failure.get().stores().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
         if (failure.get().isOverrun()) {
             failedEpochs = 0;
-            return overran(failure.get(), last.get());
+            return overran(new EpochFailure(stores, failure.get().error()), last.get());
         }
         String reason = "of an internal error: " + failure.get().error().orElseThrow();
-        if (failure.get().stores().isEmpty()) {
+        if (stores.isEmpty()) {
             LOG.error("no epoch can finish, because {}", reason);
             unexplainedError = failure.get().error();
             return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
         }
-        return blame(failure.get().stores(), SetAside.Cause.INTERNAL_ERROR, reason);
+        return blame(stores, SetAside.Cause.INTERNAL_ERROR, reason);
     }
 
     private CompletableFuture<?> overran(EpochFailure failure, Epoch epoch) {
@@ -247,6 +252,7 @@ final class EpochFailureHandler {
     void watchForDeaths(Map<NodeId, ToWorker.Report> reports) {
         List<StoreId> culprits = deaths.culprits(
                 reports,
+                term.ledger()::originsOf,
                 store -> term.state().journal().dataflow().storesById().containsKey(store)
                         && term.ledger().setAside().all().stream()
                                 .noneMatch(group -> group.stores().contains(store)),

@@ -109,10 +109,9 @@ public final class Generations {
         fullDisks.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
-        // A new generation would not have the epoch from which the tables of a large load are read meanwhile.
         if (running.isPresent()
                 && running.get().isAtCheckpoint()
-                && !term.ledger().hasLargeLoad()
+                && !term.ledger().needsEpochBeforeLoad()
                 && disks.isEmpty()
                 && allReplicasAreReady()
                 && !isBalanced()) {

@@ -101,6 +101,8 @@ public final class Migrations {
             journal.running().stream()
                     .filter(running ->
                             running.readyToSwap() && !running.migration().hold())
+                    .filter(running -> !(running.migration().needsFilling()
+                            && term.ledger().lacksTwins(running.migration().id())))
                     .map(running -> conclusion(running, journal))
                     .flatMap(Optional::stream)
                     .findFirst()

@@ -8,6 +8,7 @@ import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
+import dev.shunt.load.KeyReader;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.topology.ClusterShape;
@@ -39,6 +40,10 @@ public final class LeaderTerm {
 
     public long number() {
         return number;
+    }
+
+    public KeyReader keyReader() {
+        return surroundings.keyReader();
     }
 
     public EventLoop loop() {

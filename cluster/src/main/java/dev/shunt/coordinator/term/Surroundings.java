@@ -2,6 +2,7 @@ package dev.shunt.coordinator.term;
 
 import dev.shunt.admin.SourceHost;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.load.KeyReader;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.planner.Planner;
@@ -19,4 +20,5 @@ public record Surroundings(
         Limits limits,
         Planner planner,
         Executor background,
-        SourceHost sources) {}
+        SourceHost sources,
+        KeyReader keyReader) {}

@@ -4,6 +4,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -38,7 +39,12 @@ public final class DeleteLocks {
     public CompletableFuture<WriteResult> submit(WritePart part) {
         Optional<Deletions> deletions =
                 part.deletions().filter(all -> !all.keys().bounds().isEmpty());
-        if (deletions.isEmpty()) {
+        // Whoever has locked a key within a reservation's bounds since it was made is waiting for that load.
+        if (deletions.isEmpty()
+                || part.load()
+                        .map(LoadManifest::load)
+                        .filter(this::hasReservedAndLocked)
+                        .isPresent()) {
             return writes.submit(part);
         }
         Optional<Long> locks = deletions.get().locks();
@@ -60,6 +66,26 @@ public final class DeleteLocks {
                             }
                         },
                         term.loop());
+    }
+
+    /** A reservation holds back the commit of whoever has counted a row within its bounds, so it lets those end first. */
+    public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request, LoadKeeper loads) {
+        if (!loads.canReserve(request)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var holder = new WritePart.Id(0, request.load());
+        return (hasReservedAndLocked(request.load())
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : table.lock(holder, new KeysWritten(request.bounds(), Optional.empty())))
+                .thenCompose(_ -> loads.reserve(request))
+                .whenCompleteAsync((_, _) -> table.unlockAll(holder), term.loop());
+    }
+
+    private boolean hasReservedAndLocked(long load) {
+        return term.ledger()
+                .locks()
+                .filter(held -> held.load() == load && held.rows().isEmpty())
+                .isPresent();
     }
 
     public void review() {

@@ -4,6 +4,7 @@ import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
@@ -25,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LoadKeeper {
     /** Longer than a gateway is cut off or paused for in a fault that its clients would sit out. */
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
-    /** For one that has reserved its place, and so keeps its tables from being fresh. */
+    /** For one that has reserved its place, and so keeps the writers of its keys waiting. */
     private static final Duration ABANDON_RESERVED_AFTER = Duration.ofSeconds(3);
     /** As long as a client may be silent in a transaction. */
     private static final Duration HASHES_WANTED_FOR = Duration.ofMinutes(10);
@@ -83,12 +84,19 @@ public final class LoadKeeper {
     }
 
     /** False while another large load is under way, or a migration waits for its turn between two. */
-    public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
-        if ((term.ledger().hasLargeLoad() || term.ledger().hasMigrationWaitingForLoads())
-                && !term.ledger().reservingLoad().equals(Optional.of(request.load()))) {
+    boolean canReserve(ToCoordinator.Reserve request) {
+        return !(term.ledger().hasLargeLoad() || term.ledger().hasMigrationWaitingForLoads())
+                || term.ledger().reservingLoad().equals(Optional.of(request.load()));
+    }
+
+    CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
+        if (!canReserve(request)) {
             return CompletableFuture.completedFuture(false);
         }
-        return term.append(new Step.ReserveLoad(request.load(), request.bounds()))
+        return term.append(new Step.ReserveLoad(
+                        request.load(),
+                        request.bounds(),
+                        Optional.of(true).filter(_ -> term.shape().featureLevel() >= Twins.FEATURE_LEVEL)))
                 .handle((verdict, failure) -> {
                     if (failure != null) {
                         throw LeaderTerm.notCoordinator();
@@ -125,9 +133,10 @@ public final class LoadKeeper {
                         .map(leader -> holders.computeIfAbsent(leader, _ -> holdersFor(leader, usable)))
                         .toList(),
                 Math.min(term.limits().epochRows(), Math.max(pace.epochRows() / 2, LEAST_FILE_ROWS * usable.size())),
-                readToWriteAt
-                        .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
-                        .isPresent());
+                term.ledger().locks().isPresent()
+                        || readToWriteAt
+                                .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
+                                .isPresent());
     }
 
     /** The leader and the nodes after it, on other hosts where there are any, so that all get an equal share. */

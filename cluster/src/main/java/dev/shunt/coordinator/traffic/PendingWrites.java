@@ -17,6 +17,7 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,8 +25,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
-public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
+public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, LockedKeys locked) {
     private static final byte[] SOME_ROW = {0};
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
     public CompletableFuture<Pending> find(FindPending request) {
@@ -44,6 +46,11 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
     }
 
     private CompletableFuture<Pending> after(Optional<Frontier> frontier, FindPending request) {
+        // A count must not tell of a load that reads cannot see yet. The log moves on meanwhile, so this is asked
+        // twice.
+        if (locked.mayInclude(request.bounds(), request.hashes())) {
+            return later(request);
+        }
         CommitPoint from = frontier.map(found -> found.publication().point())
                 .orElseGet(() -> term.state().checkpoint().point());
         CommitPoint upTo = term.ledger().committed();
@@ -51,8 +58,24 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
                 .portionsAfter(from, request.bounds())
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
+        if (term.hasEnded() || locked.mayInclude(request.bounds(), request.hashes())) {
+            return later(request);
+        }
         FileCopies copies = roster.files();
         return term.inBackground(() -> new Pending(frontier, narrowed(all, request, copies), upTo));
+    }
+
+    private CompletableFuture<Pending> later(FindPending request) {
+        var answer = new CompletableFuture<Pending>();
+        term.loop()
+                .schedule(
+                        RETRY_DELAY,
+                        () -> Futures.forward(
+                                term.hasEnded()
+                                        ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator())
+                                        : find(request),
+                                answer));
+        return answer;
     }
 
     private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {

@@ -8,6 +8,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
@@ -55,6 +56,7 @@ public final class WriteIntake {
     private final Roster roster;
     private final Pace pace;
     private final Generations generations;
+    private final LockedKeys lockedKeys;
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private Optional<Pause> pause = Optional.empty();
@@ -68,6 +70,7 @@ public final class WriteIntake {
         this.term = term;
         this.roster = roster;
         this.pace = pace;
+        lockedKeys = new LockedKeys(term, roster);
     }
 
     public CompletableFuture<WriteResult> submit(WritePart part) {
@@ -104,6 +107,10 @@ public final class WriteIntake {
         return answer;
     }
 
+    public LockedKeys lockedKeys() {
+        return lockedKeys;
+    }
+
     public void review() {
         send();
         if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
@@ -119,17 +126,20 @@ public final class WriteIntake {
     public void refuseAll() {
         queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
         queue.clear();
+        lockedKeys.forget();
         pause.ifPresent(current -> current.answer.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 
     private void send() {
+        lockedKeys.review();
         pause.ifPresent(this::reviewPause);
         while (pause.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
-            List<Waiting> batch = nextBatch();
+            var cleared = new ArrayList<Step.Cleared>();
+            List<Waiting> batch = nextBatch(cleared);
             if (batch.isEmpty()) {
                 return;
             }
-            append(batch);
+            append(batch, cleared);
         }
     }
 
@@ -149,11 +159,12 @@ public final class WriteIntake {
         }
         commit.ifPresent(waiting -> {
             queue.remove(waiting);
-            append(List.of(waiting));
+            append(List.of(waiting), List.of());
         });
     }
 
-    private List<Waiting> nextBatch() {
+    /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
+    private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
         boolean open =
                 term.ledger().unpublishedRows() - largeLoadRows() < pace.unpublishedRows(!generations.isServing())
                         && !roster.isDiskFull(0);
@@ -165,6 +176,10 @@ public final class WriteIntake {
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
             if (isHeldBackByLargeLoad(next.part)) {
+                continue;
+            }
+            Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
+            if (clearance.isEmpty()) {
                 continue;
             }
             Optional<LoadManifest> load = next.part.load().filter(this::isNewAndUnreserved);
@@ -186,6 +201,7 @@ public final class WriteIntake {
             filedRows += filedRows(next);
             size += next.part.size();
             batch.add(next);
+            cleared.addAll(clearance.get());
             all.remove();
             if (alone) {
                 break;
@@ -257,7 +273,7 @@ public final class WriteIntake {
                 .orElse(0L);
     }
 
-    private void append(List<Waiting> batch) {
+    private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
         parts.forEach(part -> part.load().ifPresent(pace.loads()::expect));
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
@@ -271,8 +287,14 @@ public final class WriteIntake {
             filedRowsInFlight -= filedRows;
         };
         term.await(
-                term.append(
-                        new Entry(term.number(), new Step.AcceptWrites(parts, largeRows(parts.getFirst()))).encode()),
+                term.append(new Entry(
+                                term.number(),
+                                new Step.AcceptWrites(
+                                        parts,
+                                        largeRows(parts.getFirst()),
+                                        Optional.of(cleared)
+                                                .filter(_ -> term.shape().featureLevel() >= Twins.FEATURE_LEVEL)))
+                        .encode()),
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {

@@ -1,5 +1,7 @@
 package dev.shunt.replica.files;
 
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,12 @@ public final class Scratch {
             Disk.move(path, place.path());
             Disk.flush(path.getParent());
         }
+    }
+
+    public static SqlException noRoom(Exception cause) {
+        return new SqlException(
+                SqlState.DISK_FULL,
+                "the write was not committed: its node cannot keep its keys on disk: " + cause.getMessage());
     }
 
     public record Place(Path path) implements AutoCloseable {

@@ -28,7 +28,7 @@ class WriteIntakeTest {
         var atFirstLevel = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
         Ledger ledger = new CoordinatorService(null).ledger();
         var term = new LeaderTerm(
-                1, new Surroundings(null, null, null, ledger, atFirstLevel, null, null, null, null), () -> {});
+                1, new Surroundings(null, null, null, ledger, atFirstLevel, null, null, null, null, null), () -> {});
         var novel = (Optional<SourceOffset>) (Optional<?>) Optional.of(new Novelty());
         var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
         var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));

@@ -55,11 +55,21 @@ public final class ReadAudit {
                         held));
     }
 
-    public void scanned(Publication publication, Optional<Freeze> freeze, String relation, List<List<Integer>> rows) {
+    /** {@code beforeLoad} is the point just before the large load that the read must lack, if it used twins. */
+    public void scanned(
+            Publication publication,
+            Optional<CommitPoint> beforeLoad,
+            Optional<Freeze> freeze,
+            String relation,
+            List<List<Integer>> rows) {
         world.count("read: checked", relation, publication);
 
         freeze.ifPresent(_ -> world.count("read: of a frozen view"));
         Optional<Tables> tables = writes.at(freeze.map(Freeze::point).orElse(publication.point()));
+        if (beforeLoad.isPresent() && freeze.isEmpty()) {
+            world.count(relation.startsWith(Catalog.held("")) ? "read: of a held version's twins" : "read: of twins");
+            tables = tables.map(_ -> writes.withoutLoad(beforeLoad.get(), publication.point()));
+        }
         world.check(tables.isPresent(), "%s is not at the end of a transaction", publication);
         tables.ifPresent(base -> {
             List<List<Integer>> expected = expectedRows(publication, relation, base);
@@ -76,7 +86,12 @@ public final class ReadAudit {
     /** The rows are of an interim epoch, and are said to be the same as before its load. */
     public void unchangedSince(Publication before, String relation, List<List<Integer>> rows) {
         world.count("read: unchanged during a large load");
-        scanned(before, before.freeze().filter(frozen -> frozen.views().contains(relation)), relation, rows);
+        scanned(
+                before,
+                Optional.empty(),
+                before.freeze().filter(frozen -> frozen.views().contains(relation)),
+                relation,
+                rows);
     }
 
     private List<List<Integer>> expectedRows(Publication publication, String relation, Tables base) {

@@ -4,6 +4,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -29,6 +30,7 @@ public final class WriteAudit implements Observer {
     private final Map<WritePart.Id, Sent> sent = new HashMap<>();
     private final Map<WritePart.Id, Outcome> decided = new HashMap<>();
     private final NavigableMap<CommitPoint, Tables> tables = new TreeMap<>(Map.of(CommitPoint.START, Tables.EMPTY));
+    private final NavigableMap<CommitPoint, List<Put>> putsAt = new TreeMap<>();
     private CommitPoint acknowledged = CommitPoint.START;
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
@@ -68,6 +70,29 @@ public final class WriteAudit implements Observer {
         return Optional.ofNullable(tables.get(point));
     }
 
+    /** All the writes up to a point, but for the large load that was committed just after {@code from}. */
+    Tables withoutLoad(CommitPoint from, CommitPoint point) {
+        Tables result = tables.get(from);
+        for (List<Put> puts :
+                putsAt.subMap(putsAt.higherKey(from), false, point, true).values()) {
+            result = result.after(puts);
+        }
+        return result;
+    }
+
+    /** Reads of twins see the load after the writes that the log has behind it, so both orders must come to the same. */
+    private void publishedTwins(CommitPoint from, CommitPoint point) {
+        world.check(
+                withoutLoad(from, point)
+                        .after(putsAt.higherEntry(from).getValue())
+                        .equals(tables.get(point)),
+                "a write up to %s is seen before the load that it overwrites",
+                point);
+        // The load itself is acknowledged only once it can be read.
+        unpublishedSince.remove(putsAt.higherKey(from));
+        published(point);
+    }
+
     /** Whether it hides, behind a large load, writes that were committed before its generation even began. */
     boolean isBeforeAnOldLargeLoad(Publication publication) {
         return beforeLargeLoadAtStart
@@ -85,8 +110,15 @@ public final class WriteAudit implements Observer {
     @Override
     public void committed(Commit commit) {
         published(commit.after().published().point());
-        if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts, long largeRows)
+        if (commit.entry().step() instanceof Step.PublishInterim(Interim interim, var _)
+                && commit.verdict().applied()
+                && interim.twins().isPresent()) {
+            publishedTwins(interim.from(), interim.publication().point());
+        }
+        if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts, long largeRows, var cleared)
                 && commit.verdict().applied()) {
+            cleared.filter(some -> !some.isEmpty())
+                    .ifPresent(_ -> world.count("write: between the keys of a large load"));
             for (int i = 0; i < parts.size(); i++) {
                 switch (commit.verdict().writes().get(i)) {
                     case WriteResult.Decided(Outcome outcome) ->
@@ -149,6 +181,7 @@ public final class WriteAudit implements Observer {
                         "%s loses an update",
                         put);
             }
+            putsAt.put(point, write.puts);
             unpublishedSince.put(point, world.now());
             tables.put(point, before.after(write.puts));
         }

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -33,7 +34,8 @@ import java.util.stream.Stream;
 /** Reads and writes through one node, and reports all that it sends and gets to the audits. */
 public final class Client {
     /** What a read saw. */
-    public record Reading(Publication publication, Catalog catalog, Map<String, List<List<Integer>>> rows) {}
+    public record Reading(
+            Publication publication, Catalog catalog, Map<String, List<List<Integer>>> rows, boolean ofTwins) {}
 
     private final World world;
     private final Audits audits;
@@ -56,7 +58,7 @@ public final class Client {
         return read(new FindFrontier(CommitPoint.START, flush), hold, chosen);
     }
 
-    /** The same without waiting for a large load, and without the relations that cannot be read during one. */
+    /** The same without waiting for a large load, and without any relations that cannot be read during one. */
     public CompletableFuture<Reading> readLatest(boolean flush, Duration hold, Predicate<String> chosen) {
         return read(FindFrontier.latest(CommitPoint.START, flush), hold, chosen);
     }
@@ -141,11 +143,14 @@ public final class Client {
     }
 
     private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
-        if (pinned.frontier().interim().isPresent()) {
+        Optional<Interim> interim = pinned.frontier().interim();
+        if (interim.filter(epoch -> epoch.twins().isEmpty()).isPresent()) {
             return scanDuringLoad(pinned, chosen);
         }
+        interim.map(epoch -> epoch.unreadableIn(pinned.catalog()))
+                .ifPresent(names -> world.check(names.isEmpty(), "%s cannot be read during a large load", names));
         Publication publication = pinned.frontier().publication();
-        var reading = new Reading(publication, pinned.catalog(), new TreeMap<>());
+        var reading = new Reading(publication, pinned.catalog(), new TreeMap<>(), interim.isPresent());
         var scans = new ArrayList<CompletableFuture<Void>>();
         pinned.catalog().relations().forEach((name, relation) -> {
             if (pinned.isUnreadable(name)) {
@@ -163,13 +168,20 @@ public final class Client {
             if (read) {
                 scans.add(gateway.scan(pinned, name).thenAccept(rows -> {
                     reading.rows.put(name, rows.stream().map(Client::numbers).toList());
-                    audits.reads().scanned(publication, pinned.freezeOf(name), name, reading.rows.get(name));
+                    audits.reads()
+                            .scanned(
+                                    publication,
+                                    interim.map(Interim::from),
+                                    pinned.freezeOf(name),
+                                    name,
+                                    reading.rows.get(name));
                 }));
             }
         });
         return Futures.all(scans).thenApply(_ -> reading);
     }
 
+    /** For a load without twins. */
     private CompletableFuture<Reading> scanDuringLoad(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
         Frontier frontier = pinned.frontier();
         List<String> unreadable = frontier.interim().orElseThrow().unreadableIn(pinned.catalog());

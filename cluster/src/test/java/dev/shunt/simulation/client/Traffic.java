@@ -42,8 +42,24 @@ public final class Traffic {
         afterReading(
                 client,
                 client.readLatest(world.chance(0.2), hold, _ -> world.chance(0.4)),
-                _ -> later(client, () -> read(client)),
+                reading -> {
+                    if (reading.ofTwins() && reading.rows().containsKey("counters")) {
+                        incrementBesideALoad(client, reading);
+                    }
+                    later(client, () -> read(client));
+                },
                 () -> read(client));
+    }
+
+    /** The load may hold an increment too, which the twins do not show. */
+    private void incrementBesideALoad(Client client, Client.Reading basis) {
+        client.gateway()
+                .loop()
+                .await(
+                        client.write(basis, rows.increment(basis)),
+                        outcome -> world.count(
+                                "write: from twins, " + outcome.getClass().getSimpleName()),
+                        Traffic::bug);
     }
 
     /** Learns the catalog and the counters, and adds to one of them. */

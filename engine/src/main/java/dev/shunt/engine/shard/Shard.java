@@ -69,6 +69,7 @@ public final class Shard {
         migrating.clear();
         for (StoreNode node : next.stores()) {
             if (node.store() instanceof Store.Derived derived
+                    && !StoreId.isTwin(derived.id())
                     && (derived.forkOf().isPresent() || backfills.containsKey(node.index()))) {
                 migrating.add(derived);
             }

@@ -96,14 +96,18 @@ final class SpaceReconciler {
     private void establish(Store store, Map<StoreId, Store> named, Set<Integer> present) {
         StoreId origin = null;
         if (present.add(store.id().number())) {
-            origin = store instanceof Store.Derived derived ? derived.forkOf().orElse(null) : null;
+            origin = store.forkOf().orElse(null);
             if (named.containsKey(origin)) {
                 establish(named.get(origin), named, present);
             }
             if (origin == null) {
                 own(store).forEach(state::create);
             } else if (present.contains(origin.number())) {
-                state.fork(store.id().number(), origin.number());
+                List<Integer> own = own(store);
+                List<Integer> inherited = own(store.shapeFor(origin));
+                for (int i = 0; i < own.size(); i++) {
+                    state.fork(own.get(i), inherited.get(i));
+                }
                 SegmentCatalog.write(state, store.id(), SegmentCatalog.read(state, origin));
             } else {
                 throw new IllegalStateException(store.id() + " is a fork of " + origin + ", which the shard lacks");

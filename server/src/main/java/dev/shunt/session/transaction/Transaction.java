@@ -448,9 +448,19 @@ public final class Transaction {
     private Snapshot held() {
         if (held == null) {
             boolean mayWrite = !readOnly && isolation == Isolation.REPEATABLE_READ;
-            held = mayWrite ? cancellation.interruptibly(database::flushedSnapshot) : pinPublished();
+            held = mayWrite ? pinFlushedAndWhole() : pinPublished();
         }
         return held;
+    }
+
+    /** One from which everything can be read, since a transaction that has written cannot move on to another. */
+    private Snapshot pinFlushedAndWhole() {
+        Snapshot latest = pinFlushed();
+        if (latest.unfinishedLoad().filter(load -> !load.unreadable().isEmpty()).isEmpty()) {
+            return latest;
+        }
+        latest.close();
+        return cancellation.interruptibly(database::flushedSnapshot);
     }
 
     private Snapshot pinPublished() {

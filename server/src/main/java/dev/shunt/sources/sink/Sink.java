@@ -264,7 +264,7 @@ public final class Sink implements AutoCloseable {
     }
 
     private Optional<UnfinishedLoad> loadInto(Snapshot snapshot) {
-        return snapshot.unfinishedLoad().filter(load -> !Collections.disjoint(load.unreadable(), targets.keySet()));
+        return snapshot.unfinishedLoad().filter(load -> !Collections.disjoint(load.affected(), targets.keySet()));
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.shunt.gateway;
+package dev.shunt.load;
 
 import dev.shunt.replica.files.Scratch;
 import java.io.FileOutputStream;
@@ -14,18 +14,19 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Any number of hashes, in a temporary file. They are first added, and then read through the page cache. */
-final class HashFile implements AutoCloseable {
+public final class HashFile implements KeyHashes {
     private final Scratch.Place place;
     private final ByteBuffer buffer = ByteBuffer.allocate(64 << 10).order(ByteOrder.nativeOrder());
     private final Arena arena = Arena.ofShared();
     private MemorySegment hashes = MemorySegment.NULL;
     private int count;
 
-    HashFile(Scratch scratch) {
+    public HashFile(Scratch scratch) {
         place = scratch.newPlace();
     }
 
-    void add(long hash) {
+    @Override
+    public void add(long hash) {
         if (!buffer.hasRemaining()) {
             flush();
         }
@@ -33,13 +34,14 @@ final class HashFile implements AutoCloseable {
         count = Math.incrementExact(count);
     }
 
-    /** Ends the adding, and makes {@link #contains} work. */
-    void sort() {
+    @Override
+    public void sort() {
         map();
         it.unimi.dsi.fastutil.Arrays.quickSort(0, count, (i, j) -> Long.compare(get(i), get(j)), this::swap);
     }
 
-    boolean contains(long hash) {
+    @Override
+    public boolean contains(long hash) {
         int low = 0;
         int high = count;
         while (low < high) {
@@ -54,7 +56,7 @@ final class HashFile implements AutoCloseable {
     }
 
     /** Ends the adding. */
-    LongStream stream() {
+    public LongStream stream() {
         map();
         return IntStream.range(0, count).mapToLong(this::get);
     }
@@ -80,7 +82,7 @@ final class HashFile implements AutoCloseable {
             output.write(buffer.array(), 0, buffer.position());
             buffer.clear();
         } catch (IOException e) {
-            throw SpillingMap.noRoom(e);
+            throw Scratch.noRoom(e);
         }
     }
 
@@ -89,7 +91,7 @@ final class HashFile implements AutoCloseable {
         try (var file = FileChannel.open(place.path(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             hashes = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), arena);
         } catch (IOException e) {
-            throw SpillingMap.noRoom(e);
+            throw Scratch.noRoom(e);
         }
     }
 }

@@ -1,0 +1,110 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.LoadLocks;
+import dev.shunt.ledger.Step;
+import dev.shunt.load.KeyHashes;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeyBounds;
+import dev.shunt.protocol.WritePart;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the transactions that meet a large load's {@link LoadLocks} from those that only lie within their bounds. The keys
+ * are read when the first such transaction comes, which most loads never see.
+ */
+public final class LockedKeys {
+    private static final Logger LOG = LoggerFactory.getLogger(LockedKeys.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    /** Those that were found to wait, and need not be looked at again until something has changed. */
+    private final Set<WritePart.Id> waiting = new HashSet<>();
+
+    private Optional<LoadLocks> locks = Optional.empty();
+    private Optional<CompletableFuture<KeyHashes>> keys = Optional.empty();
+
+    LockedKeys(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+    }
+
+    /** Turns to the locks that the ledger has now. Should those change before an entry is applied, it answers BEHIND. */
+    void review() {
+        Optional<LoadLocks> now = term.ledger().locks().filter(_ -> !term.hasEnded());
+        if (!now.equals(locks)) {
+            forget();
+            locks = now;
+        }
+    }
+
+    /** Empty if the part must wait. Otherwise it gives what the log must be told for the part to be taken, if anything. */
+    Optional<List<Step.Cleared>> clear(WritePart part) {
+        if (part.commitIf().isPresent() && waiting.contains(part.transaction())) {
+            return Optional.empty();
+        }
+        Optional<List<ChangeBlock>> blocks = locks.flatMap(_ -> term.ledger().blocksCommittedBy(part));
+        if (blocks.isEmpty()) {
+            return Optional.of(List.of());
+        }
+        LoadLocks held = locks.orElseThrow();
+        Optional<long[]> contested =
+                held.contestedBy(blocks.get(), part.commitIf().orElseThrow());
+        if (contested.filter(hashes -> hashes.length == 0).isPresent()) {
+            return Optional.of(List.of());
+        }
+        if (contested.filter(hashes -> areFree(hashes, held)).isPresent()) {
+            return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
+        }
+        waiting.add(part.transaction());
+        return Optional.empty();
+    }
+
+    /** Whether one of these keys is, or may be, locked. */
+    boolean mayInclude(KeyBounds bounds, long[] hashes) {
+        review();
+        return locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps)
+                        && (held.rows().isEmpty() || !areFree(hashes, held)))
+                .isPresent();
+    }
+
+    void forget() {
+        keys.ifPresent(reading -> {
+            reading.cancel(false);
+            var _ = reading.thenAccept(KeyHashes::close);
+        });
+        keys = Optional.empty();
+        waiting.clear();
+    }
+
+    private boolean areFree(long[] hashes, LoadLocks held) {
+        CompletableFuture<KeyHashes> locked = keys.orElseGet(() -> read(held));
+        return locked.state() == CompletableFuture.State.SUCCESS
+                && Arrays.stream(hashes).noneMatch(locked.resultNow()::contains);
+    }
+
+    private CompletableFuture<KeyHashes> read(LoadLocks held) {
+        CompletableFuture<KeyHashes> reading =
+                term.keyReader().read(held.rows().orElseThrow(), roster.files()::locate, List.copyOf(roster.usable()));
+        keys = Optional.of(reading);
+        term.await(reading, _ -> waiting.clear(), failure -> {
+            if (!reading.isCancelled()) {
+                LOG.warn("cannot read the keys of load {}: {}", held.load(), failure.toString());
+                term.loop()
+                        .schedule(
+                                RETRY_DELAY, () -> keys.filter(reading::equals).ifPresent(_ -> forget()));
+            }
+        });
+        return reading;
+    }
+}

@@ -1,0 +1,174 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.protocol.LoadInProgress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Forks of a large load's tables and of all below them, which take every write but the load. Reads use them until it has
+ * ended, so that other writes show at once and the load only as a whole.
+ *
+ * <p>Safety: a twin is right only if it was forked just before the load, from a store that was complete, and has been fed
+ * ever since. Shards fork whichever twin they lack. So the twins are chosen when the load takes its place, and from then on
+ * some may go but none may come or return. Any checkpoint within the load then has all that a replay asks for.
+ *
+ * @param from the point just before the load
+ * @param migrations those that had built their hidden state by then, which has twins too
+ */
+public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long> migrations, List<Twin> all) {
+    public static final int FEATURE_LEVEL = 2;
+
+    /** {@code accumulators} are those that the origin had, complete, when the load began. */
+    record Twin(StoreId origin, StoreId id, List<Integer> accumulators) {}
+
+    /** They take numbers from {@code firstNumber} on. */
+    static Twins of(long load, LoadInProgress progress, Journal journal, SetAsides setAside, int firstNumber) {
+        List<Long> built =
+                built(journal).map(current -> current.migration().id()).toList();
+        Set<StoreId> below = Downstream.of(progress.tables(), journal.possibleDataflows());
+        var all = new ArrayList<Twin>();
+        for (Store store : completeStores(journal, built)) {
+            if (below.contains(store.id())) {
+                all.add(new Twin(store.id(), new StoreId(firstNumber + all.size()), accumulatorsOf(store)));
+            }
+        }
+        return new Twins(load, progress.from(), progress.tables(), built, all).keptIn(journal, setAside);
+    }
+
+    /** Without those whose origins have gone, stopped or gained an accumulator, and without all that those feed. */
+    Twins keptIn(Journal journal, SetAsides setAside) {
+        List<Long> built = built(journal)
+                .map(current -> current.migration().id())
+                .filter(migrations::contains)
+                .toList();
+        Set<StoreId> below = Downstream.of(tables, journal.possibleDataflows());
+        Set<StoreId> fresh = freshStores(journal, setAside);
+        var candidates = new HashMap<StoreId, Twin>();
+        all.forEach(twin -> candidates.put(twin.origin, twin));
+        var kept = new LinkedHashMap<StoreId, Twin>();
+        for (Store store : completeStores(journal, built)) {
+            Twin twin = candidates.get(store.id());
+            if (twin != null
+                    && fresh.contains(store.id())
+                    && twin.accumulators.containsAll(accumulatorsOf(store))
+                    && sourcesOf(store)
+                            .allMatch(source ->
+                                    kept.containsKey(source) || (fresh.contains(source) && !below.contains(source)))) {
+                kept.put(store.id(), new Twin(store.id(), twin.id, accumulatorsOf(store)));
+            }
+        }
+        return new Twins(load, from, tables, built, List.copyOf(kept.values()));
+    }
+
+    public Map<StoreId, StoreId> byOrigin() {
+        var ids = new LinkedHashMap<StoreId, StoreId>();
+        all.forEach(twin -> ids.put(twin.origin, twin.id));
+        return ids;
+    }
+
+    /** The dataflow that is in force, with the twins too. */
+    public Dataflow beside(Dataflow inForce, Journal journal) {
+        Map<StoreId, StoreId> ids = byOrigin();
+        var stores = new ArrayList<>(inForce.stores());
+        completeStores(journal, migrations).stream()
+                .filter(store -> ids.containsKey(store.id()))
+                .forEach(store -> stores.add(twinOf(store, ids)));
+        return new Dataflow(stores);
+    }
+
+    /** As reads must see them: a check that has a twin fails if that does, whatever the load has put into it so far. */
+    public List<RowFailure> asRead(List<RowFailure> failures) {
+        Map<StoreId, StoreId> ids = byOrigin();
+        return failures.stream()
+                .filter(failure -> !ids.containsKey(failure.check()))
+                .map(failure -> new RowFailure(
+                        originOf(failure.check()).orElse(failure.check()),
+                        failure.state(),
+                        failure.message(),
+                        failure.row()))
+                .toList();
+    }
+
+    Optional<StoreId> originOf(StoreId id) {
+        return all.stream().filter(twin -> twin.id.equals(id)).map(Twin::origin).findFirst();
+    }
+
+    private static Store twinOf(Store store, Map<StoreId, StoreId> ids) {
+        StoreId id = ids.get(store.id());
+        return switch (store) {
+            case Store.Table table ->
+                new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(table.id()));
+            case Store.Derived derived ->
+                Stores.like(
+                        derived,
+                        id,
+                        derived.inputs().stream()
+                                .map(input -> new StoreInput(
+                                        input.flow().over(source -> ids.getOrDefault(source, source)),
+                                        input.accumulators(),
+                                        OptionalInt.empty()))
+                                .toList(),
+                        Optional.of(derived.id()));
+        };
+    }
+
+    private static Stream<RunningMigration> built(Journal journal) {
+        return journal.inTransition().stream()
+                .filter(current -> current.progress().finished());
+    }
+
+    /** Those of the live version and of these migrations, each after those that feed it. */
+    private static List<Store> completeStores(Journal journal, List<Long> migrations) {
+        Dataflow dataflow = journal.live().dataflow();
+        for (RunningMigration current : journal.inTransition()) {
+            if (migrations.contains(current.migration().id())) {
+                dataflow = current.rebase().transitionOver(dataflow);
+            }
+        }
+        return dataflow.stores();
+    }
+
+    /** Those that the shards keep, and that are neither set aside nor stopped by a rebuild. */
+    private static Set<StoreId> freshStores(Journal journal, SetAsides setAside) {
+        Map<StoreId, Store> inForce = journal.dataflow().storesById();
+        var fresh = new HashSet<>(inForce.keySet());
+        setAside.all().forEach(group -> group.stores().forEach(fresh::remove));
+        for (RunningMigration current : journal.inTransition()) {
+            current.stoppedIn(journal.live().dataflow()).stream()
+                    .filter(id -> inForce.get(id) instanceof Store.Derived derived
+                            && derived.inputs().isEmpty())
+                    .forEach(fresh::remove);
+        }
+        return fresh;
+    }
+
+    private static Stream<StoreId> sourcesOf(Store store) {
+        return store instanceof Store.Derived derived
+                ? derived.inputs().stream()
+                        .flatMap(input -> input.flow().source().stores())
+                : Stream.empty();
+    }
+
+    private static List<Integer> accumulatorsOf(Store store) {
+        return store instanceof Store.Groups groups
+                ? groups.accumulators().stream().map(Accumulator::id).toList()
+                : List.of();
+    }
+}

@@ -1,0 +1,148 @@
+package dev.shunt.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What the ledger lets commit beside a large load that has twins. The load writes the keys 10 and 20. */
+class LoadLocksTest {
+    private static final long TERM = 1;
+    private static final long LOAD = 1;
+    private static final StoreId TABLE = new StoreId(1);
+    private static final WriteResult BEHIND = new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
+
+    private Ledger ledger = LedgerTest.newLedger();
+    private long sequence;
+
+    @Test
+    void aKeyWithinTheBoundsIsTakenOnlyIfItWasClearedAgainstThisLoad() throws IOException {
+        commitLoad(Optional.empty());
+        restart();
+
+        assertCommitted(send(part(KeysRead.NONE, 21)));
+        WritePart between = part(KeysRead.NONE, 15);
+        assertThat(send(between)).isEqualTo(BEHIND);
+        assertThat(send(between, new Step.Cleared(between.transaction(), LOAD + 1)))
+                .isEqualTo(BEHIND);
+        assertCommitted(send(between, new Step.Cleared(between.transaction(), LOAD)));
+    }
+
+    @Test
+    void aPieceThatWasStagedBeforeTheLoadCounts() {
+        var id = new WritePart.Id(8, 1);
+        send(new WritePart(id, 1, 0, 0, block(10), Optional.empty()));
+        commitLoad(Optional.empty());
+        var last = new WritePart(
+                id, 1, 1, 0, block(30), Optional.of(new WritePart.Conditions(new long[0], KeysRead.NONE)));
+
+        assertThat(send(last)).isEqualTo(BEHIND);
+        apply(new Step.AdvanceLoad(Long.MAX_VALUE));
+        assertCommitted(send(last));
+    }
+
+    @Test
+    void whatWasReadFromATwinConflictsWithTheLoadThoughItsPointIsLater() {
+        commitLoad(Optional.empty());
+        CommitPoint midLoad = ledger.committed();
+        apply(new Step.AdvanceLoad(Long.MAX_VALUE));
+
+        assertThat(send(part(read(20, midLoad), 20))).isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        assertCommitted(send(part(read(20, ledger.committed()), 20)));
+    }
+
+    @Test
+    void theLaterRowsOfTheSameSourceWait() {
+        commitLoad(Optional.of(new SourceOffset("feed", 1, "")));
+
+        assertThat(send(part(block(30), Optional.of(new SourceOffset("feed", 2, "")), Optional.empty())))
+                .isEqualTo(BEHIND);
+        assertCommitted(send(part(block(30), Optional.of(new SourceOffset("other", 1, "")), Optional.empty())));
+        assertCommitted(send(part(block(), Optional.of(new SourceOffset("feed", 2, "")), Optional.empty())));
+    }
+
+    @Test
+    void aReservationLocksAllWithinItsBoundsUntilItIsAbandoned() {
+        apply(new Step.OpenLoad(LOAD));
+        apply(new Step.ReserveLoad(LOAD, KeysWritten.of(block(10, 20)).bounds(), Optional.of(true)));
+        WritePart between = part(KeysRead.NONE, 15);
+
+        assertThat(send(between)).isEqualTo(BEHIND);
+        apply(new Step.AbandonLoad(LOAD));
+        assertCommitted(send(between));
+    }
+
+    private void commitLoad(Optional<SourceOffset> offset) {
+        apply(new Step.OpenLoad(LOAD));
+        var file = new LoadFile(new LoadFile.Name(LOAD, 0), 200, 1, 0, List.of(), List.of());
+        var keys = new KeysWritten(KeysWritten.of(block(10, 20)).bounds(), Optional.empty());
+        assertCommitted(send(part(block(), offset, Optional.of(new LoadManifest(LOAD, keys, List.of(List.of(file)))))));
+    }
+
+    private void restart() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(bytes);
+        ledger = LedgerTest.newLedger();
+        ledger.restore(new ByteArrayInputStream(bytes.toByteArray()));
+    }
+
+    private static void assertCommitted(WriteResult result) {
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        WriteResult.Decided.class,
+                        decided -> assertThat(decided.outcome()).isInstanceOf(Outcome.Committed.class));
+    }
+
+    private static KeysRead read(int key, CommitPoint at) {
+        var reads = new KeysRead.Builder();
+        reads.add(new Write.KeyRead(TABLE, new byte[] {(byte) key}, at));
+        return reads.build();
+    }
+
+    private WritePart part(KeysRead reads, int key) {
+        return part(block(key), new WritePart.Conditions(new long[0], reads));
+    }
+
+    private WritePart part(ChangeBlock changes, Optional<SourceOffset> offset, Optional<LoadManifest> load) {
+        return part(changes, new WritePart.Conditions(new long[0], KeysRead.NONE, offset, load));
+    }
+
+    private WritePart part(ChangeBlock changes, WritePart.Conditions conditions) {
+        return new WritePart(new WritePart.Id(9, ++sequence), 1, 0, 0, changes, Optional.of(conditions));
+    }
+
+    private WriteResult send(WritePart part, Step.Cleared... cleared) {
+        return apply(new Step.AcceptWrites(List.of(part), 200, Optional.of(List.of(cleared))))
+                .writes()
+                .getFirst();
+    }
+
+    private Verdict apply(Step step) {
+        return Codec.decode(ledger.apply(TERM, new Entry(TERM, step).encode()), Verdict.class);
+    }
+
+    private static ChangeBlock block(int... keys) {
+        var block = new ChangeBlock.Builder();
+        Arrays.stream(keys).forEach(key -> block.add(RowChange.delete(TABLE, new byte[] {(byte) key})));
+        return block.build();
+    }
+}

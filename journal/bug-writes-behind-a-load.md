@@ -1,0 +1,45 @@
+# K11, A8, A9: the tables of a large load lagged until it had ended
+
+**How it showed.** Small writes to a table that was being loaded were acknowledged at once, and showed only when the load had ended, 12 to 49 s later
+(K11, A8). After a failover or a swap, reads of that table's views waited for the whole load (A9). Leaders were not balanced during a load either, so while
+loads followed one another a restarted node led no shard.
+
+**Cause.** A [large load](writes-beside-a-large-load.md) is applied to the live stores a part at a time. So those were read at the epoch before it, which
+no later write reaches, and which only the leaders' memory held.
+
+## The fix: twins
+The load stays where it is, and what is *read* is forked. When it takes its place, its tables and every store below them get a **twin**: a copy-on-write fork that
+takes every write but the load. Reads use the twins until the load has ended, and then they are dropped. They are in checkpoints, so they outlive a failover.
+The other way round, with the load in the forks, tables would get new numbers at the swap, and every write, fingerprint and recent key names those.
+
+Readers so see the load *after* writes that the log has behind it. These rules make that one order:
+- **The load's keys are locked** (`LoadLocks`), so all that commits beside it commutes with it. The ledger knows only their bounds. Within those it takes what the
+  coordinator has cleared against the keys themselves (`LockedKeys`), which that reads from the load's files when first asked. So the files stay until the load's end.
+- **Its keys count as written again at its end.** A read from a twin has a later point than the load's commit, and would otherwise not conflict with it.
+- **A `DELETE` of a locked key waits before it counts,** or the count would tell of a load that the next read does not show.
+- **Nobody hears of its success before it can be read.** If that wait ends early, the client gets `40003`. The later rows of the same source wait too.
+- **Twins may go, but none comes or returns** (`Twins`), since one that was forked in mid-load would hold a part of it. A migration that was built by the time of the load,
+  held or not, has twins too. Any other that builds is neither swapped nor served until the load has ended.
+- A twin's failing rows are reported as its origin's, and a write that overwhelms a twin sets its origin aside.
+
+## A key that both write
+Such a write waits, unacknowledged, until the load has ended, as it would in PostgreSQL. That can pass the ten seconds of P10, and is in the known issues. The alternatives were:
+- *Show it at once, and let it win.* Readers see it before the load, and the end result has it after. No order explains both, so that is a wrong answer.
+- *Show it at once, and let the load win.* A large `UPDATE` or `DELETE` has worked from the old row, so the write would be lost, or the statement would have to
+  fail, against P23. For those no design can acknowledge and show the write in time, short of evaluating the statement again for that row. For a `COPY` it would be
+  right, but counts would then have to leave the load out, and a hash that collides would lose a write and not only delay it.
+- *Acknowledge it and show it late.* All later writes would have to be hidden too, which is the bug.
+
+A statement that is run again after a conflict does not know its keys while it reads, so all within its bounds are locked for that time.
+
+## Tests
+- `CostlyLoadTest`: the two tests of these bugs and that of the restarted node, which were expected to fail; writes between the load's keys through crashes of
+  every node, each taken and shown within 10 s; a held version; a locked key after a checkpoint and a crash of all.
+- `RandomFaultsTest` checks every read of twins against the model without the load, that both orders come to the same, that no view is unreadable, and that no increment
+  from a twin is lost. It found a hold that was served from twins which lacked its new accumulator. 3,000 storms with large loads pass.
+- `LoadLocksTest`, `WriteSenderTest`, and `LargeTransactionIT` on RocksDB.
+
+## Cost
+- The load copies the old value of each entry that it changes into the twin, and other writes to its tables are computed twice.
+- The coordinator keeps 8 bytes of scratch file for each of the load's rows, once a write comes between its keys. That write waits while they are read.
+- New fields at feature level 2. A cluster at level 1 behaves as before, so `ReadsDuringLoad` and the queue in `LargeLoad` stay for it.
