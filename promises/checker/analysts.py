@@ -21,12 +21,13 @@ class Analysts:
         self.live = dict.fromkeys(record.families, graph.FIRST)
         self.stamps, self.folders = itertools.count(1), itertools.count()
         self.threads, self.working = [], False
+        self.more_sql = ""
 
     def folder(self, versions):
         folder = os.path.join(self.fleet.folder, f"graph-{next(self.folders)}")
         os.makedirs(folder)
         with open(os.path.join(folder, "graph.sql"), "w") as file:
-            file.write(graph.tables(self.record.periods) + "".join(graph.views(*each) for each in versions.items()))
+            file.write(graph.tables(self.record.periods) + self.more_sql + "".join(graph.views(*each) for each in versions.items()))
         return folder
 
     def create(self, versions):

@@ -42,15 +42,18 @@ class Clients:
     def start(self):
         self.record.began = now()
         for node in self.fleet.members:
-            for domain in self.domains:
-                self.writers.append(background(Writer(self, node, [domain], "ingest").run))
-            self.writers.append(background(Writer(self, node, [self.domains[node % len(self.domains)]], "session").run))
-            for family in self.record.families:
-                self.watch(node, family, "sum")
-            self.readers.append(background(self.browse, node))
+            self.start_on(node)
         if len(self.domains) > 1:
             self.writers.append(background(Writer(self, self.fleet.members[-1], self.domains, "ingest").run))
         background(self.time_ourselves)
+
+    def start_on(self, node):
+        for domain in self.domains:
+            self.writers.append(background(Writer(self, node, [domain], "ingest").run))
+        self.writers.append(background(Writer(self, node, [self.domains[node % len(self.domains)]], "session").run))
+        for family in self.record.families:
+            self.watch(node, family, "sum")
+        self.readers.append(background(self.browse, node))
 
     def time_ourselves(self):
         while self.reading:
@@ -85,7 +88,7 @@ class Clients:
     def sessions(self, node, who, body, going):
         """Runs the body again and again. The connection is kept for as long as it lives."""
         connection = None
-        while going():
+        while going() and node in self.fleet.members:
             try:
                 connection = connection if connection and not connection.closed else self.fleet.connect(node)
                 body(connection.cursor())

@@ -1,4 +1,5 @@
 """The nodes, with what a plain cluster lacks: links that can be cut or capped, disks that go back, and a watcher."""
+import glob
 import json
 import os
 import shutil
@@ -9,6 +10,7 @@ import urllib.request
 from .cluster import Cluster, background, now, say, wait_until
 
 FIRST_GROUP_ID = 47000
+MOST_NODES = 8
 
 
 class Fleet(Cluster):
@@ -19,15 +21,19 @@ class Fleet(Cluster):
         harness.clusters.append(self)
         self.record, self.isolated = record, isolated
         self.harmed, self.killed = set(), set()
+        self.launchers = {}  # Of the nodes that run another release.
         self.vitals, self.vitals_at, self.watching = {}, 0, True
         if isolated:
             self.mark_links()
 
+    def command(self, node):
+        peers = range(self.peers_known[node])
+        return [self.launchers.get(node, self.launcher), "node", "--dir", self.node_folder(node), "--id", str(node),
+                "--cluster", "promises", "--founders", str(self.founders), "--shards", str(self.shards), "--memory", self.memory,
+                "--hosts", ",".join(f"host{p}" for p in peers), "--peers", ",".join(f"127.0.0.1:{self.port + p}" for p in peers)]
+
     def start(self, node, *flags):
-        peers = range(self.founders)
-        command = [self.launcher, "node", "--dir", self.node_folder(node), "--id", str(node), "--cluster", "promises",
-                   "--shards", str(self.shards), "--memory", self.memory, "--hosts", ",".join(f"host{p}" for p in peers),
-                   "--peers", ",".join(f"127.0.0.1:{self.port + peer}" for peer in peers), *flags]
+        command = [*self.command(node), *flags]
         with open(self.log_file(node), "ab") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL,
                                                     group=FIRST_GROUP_ID + node if self.isolated else None)
@@ -45,16 +51,22 @@ class Fleet(Cluster):
         for node in nodes:
             self.start(node)
 
+    def may_exit(self, *nodes):
+        """If one does before its next start, it is neither blamed nor started again."""
+        self.killed.update(self.processes[node] for node in nodes)
+
     # Watching
+
+    def call_console(self, node, name, body, seconds):
+        request = urllib.request.Request(f"http://127.0.0.1:{self.port + 600 + node}/api/{name}",
+                                         json.dumps(body).encode(), {"Content-Type": "application/json"})
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=seconds)
 
     def api(self, name, body=None, seconds=1.5):
         """The answer of the first unharmed node that gives one, or None."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for node in sorted(self.members, key=lambda node: node in self.harmed):
-            request = urllib.request.Request(f"http://127.0.0.1:{self.port + 600 + node}/api/{name}",
-                                             json.dumps(body or {}).encode(), {"Content-Type": "application/json"})
             try:
-                with opener.open(request, timeout=seconds) as answer:
+                with self.call_console(node, name, body or {}, seconds) as answer:
                     return json.load(answer)
             except (OSError, ValueError):
                 continue
@@ -109,6 +121,9 @@ class Fleet(Cluster):
     def wipe_disk(self, node):
         shutil.rmtree(self.node_folder(node))
 
+    def files(self, node, pattern):
+        return sorted(glob.glob(os.path.join(self.node_folder(node), pattern), recursive=True))
+
     # Links
 
     def nft(self, script):
@@ -118,7 +133,7 @@ class Fleet(Cluster):
 
     def mark_links(self):
         rules = "".join(f"meta skgid {FIRST_GROUP_ID + a} tcp dport {self.port + 300 + b} ct mark set {mark(a, b)}\n"
-                        for a in self.members for b in self.members if a != b)
+                        for a in range(MOST_NODES) for b in range(MOST_NODES) if a != b)
         self.nft("table inet links {\nchain marks {\ntype filter hook output priority -10\n" + rules + "}\n"
                  "chain caps {\ntype filter hook output priority 0\n}\nchain cuts {\ntype filter hook input priority 0\n}\n}\n")
 
@@ -133,6 +148,13 @@ class Fleet(Cluster):
                 self.on_packets("cuts", a, b, "drop")
                 if both_ways:
                     self.on_packets("cuts", b, a, "drop")
+
+    def part(self, *groups, action="meta l4proto tcp reject with tcp reset"):
+        """From one moment on, only nodes that share a group reach each other."""
+        self.nft("flush chain inet links cuts\n" + "".join(
+            f"add rule inet links cuts ct mark {mark(a, b)} tcp flags & rst == 0 {action}\n" for a in self.members for b in self.members
+            if a != b and not any(a in group and b in group for group in groups)))
+        say(f"part into {groups}")
 
     def cap(self, node, rate):
         """All that the node sends shares one queue of that rate, and all that it receives another."""

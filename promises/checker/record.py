@@ -17,6 +17,9 @@ class Record:
         self.errors = []  # (time, node, who, SQLSTATE, message)
         self.samples, self.history, self.journals = [], [], {}
         self.checks = []  # (promises, held, time, words): what is judged on the spot
+        self.joined, self.left = {}, {}  # node -> when, for those that were added or drained
+        self.feed, self.feed_reads = [], []  # the transactions sent to Kafka, and the reads of their views
+        self.accounts, self.attempts = {}, []  # user -> the changes made to it; and what users tried to do
         self.exercised = Counter()
         self.began = self.writers_stopped = self.ended = NEVER
         self.stall = self.load = 0  # the checker's own longest pause, and the machine's highest load

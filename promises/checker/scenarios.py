@@ -21,13 +21,14 @@ class GivenUp(Exception):
 
 
 class Stage:
-    def __init__(self, harness, seed, isolated):
+    def __init__(self, harness, seed, isolated, old_launcher=None):
         self.harness, self.seed, self.isolated, self.chance = harness, seed, isolated, random.Random(seed)
+        self.old_launcher, self.closed = old_launcher, False
 
-    def open(self, families=ROW_LEVEL, nodes=3, **periods):
+    def open(self, families=ROW_LEVEL, nodes=3, new_fleet=Fleet, **periods):
         """A period is 997 groups of 20 rows."""
         self.record = Record(families, periods or dict(a=15))
-        self.fleet = Fleet(self.harness, self.record, nodes, self.isolated).found()
+        self.fleet = new_fleet(self.harness, self.record, nodes, self.isolated).found()
         self.clients, self.analysts = Clients(self.fleet, self.record, self.seed), Analysts(self.fleet, self.record, self.seed)
         self.analysts.create({})
         self.clients.load()
@@ -38,8 +39,10 @@ class Stage:
         return self.fleet, self.clients, self.analysts
 
     def close(self):
-        self.analysts.finish()
-        self.clients.finish()
+        if not self.closed:
+            self.closed = True
+            self.analysts.finish()
+            self.clients.finish()
 
     def roles(self):
         """The coordinator, and the others in random order."""
@@ -81,6 +84,12 @@ class Stage:
             self.fleet.kill(*nodes)
             sleep(down)
             self.fleet.restart(*nodes)
+
+    def served(self, seconds):
+        """Whether a write that is sent from now on is acknowledged in that time."""
+        began = now()
+        return wait_until(lambda: any(began < t["sent"] and t["acked"] < NEVER for each in list(self.record.lanes.values())
+                                      for t in each[-2:]), seconds, pause=0.02) is not None
 
     def finish(self, *threads):
         self.record.check(["P5"], join(threads, 260), "a command or a statement did not end in 260 s")
