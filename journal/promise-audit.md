@@ -384,3 +384,40 @@ In `mixture` it was 31.0 s, beside an `UPDATE` of 79,760 rows that met a heavy w
 
 **(ad) With a follower's link capped at 500 kbit/s, healthy nodes lacked a write for 11.2 s.** It took 9 s to call that node slow, and one test of its network took 4.3 s.
 Reads waited for it until then, and were fresh within a second after.
+
+## 2027-01-05: the promises that had no check, at 0caf2410
+
+Ten new scenarios were each run once, with `--seed 7352`, by someone who wrote none of the code. **Two ran at a time on the same four cores**, which is
+under half of what the others get, and other work took the machine's load to 94. So their times say little, and the bounds must be judged again on an idle machine.
+
+**There was no wrong row, no lost write, no node that exited without cause, and nothing was allowed without its role.**
+
+| Scenario | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|---|---|
+| `upgrade` | 5,926 | 41 | 19.6, 24.5 | **P3, P44 and P55 broken** (ae), and P10 (ag) |
+| `kafka` | 1,331 | 11 | 8.8, 52.1 | **P3 broken** (af). P57 to P59 held |
+| `members` | 3,341 | 7 | 19.4, 26.6 | P3 and P10 broken (ag). P52 held |
+| `elections` | 3,999 | 28 | 26.1, 9.9 | P10 broken (ag). P7 held, and both partings followed an election |
+| `full_disks` | 3,106 | 21 | 12.6, 7.1 | P10 broken (ag). P53 held, with seven exits on a full disk |
+| `access` | 2,157 | 0 | 10.2, 7.0 | P10 broken (ag). P60 to P65 held, over 2,091 requests that were allowed and 2,876 that were refused |
+| `restores` | 1,637 | 7 | 9.7, 15.7 | P3 broken (ag), and P4, P15 and P35 by a mistake of the judge (ah). P56 held |
+| `vouch` | 2,093 | 11 | 11.5, 11.3 | P3 and P10 broken (ag), and P51 by a mistake of the scenario (ai) |
+
+**(ae) The upgrade stopped a right view, and rolled its migration back.** The first coordinator of the new release set aside a view of whole numbers, with a join on
+a formula and a left join, as "computed by another release". It could not be read for 14 s, and its admitted patch exited with 4. No flag allowed a stop. Most likely the new
+planner plans it otherwise (`OutdatedViews`). The documents allow the setting aside, but P55 says that no migration is lost.
+
+**(af) After each failover the Kafka source took 6 to 21 s to read again**, so its views lagged by up to 34.9 s, which was during a reset. Twice it retried while the broker was up, as `describeConfigs`
+had timed out after 5 s. The check holds Kafka's records to P3's 10 s, though the documents promise only that the lag is told. The 52.1 s include 40 s of the broker's outage:
+the source had not resumed when the broker was killed. The scenario now waits for that first, and has not been run since.
+
+**(ag) Bounds on time.** All but one of the examples that the judge printed for P10 are transactions that update the counter, as in (o). Views lagged most beside a `COPY` of 79,760 rows, which took 20 and 37 s.
+None was traced. A restarted node often counted as slow in its network for up to 70 s, and the cluster was not healthy meanwhile.
+
+**(ah) The judge took a restored view for a read of the old cluster's view**, which a rebuild had stopped at an earlier point. A restored view is computed again from the tables, so it now sets
+a floor only for those. The same record, judged again, breaks only P3.
+
+**(ai) The scenario expected `vouch` to help when one of two voters is lost.** It is refused, as [documented](../docs/outages.md), and nothing was lost. That turn now expects the refusal, and that an
+empty folder for the lost node brings the cluster back.
+
+Doctored copies of the records of `kafka` and `access`, with a record twice, a read that goes back, and refusals turned into answers, were each blamed on the right promise. `self_check` does not have these.

@@ -78,8 +78,7 @@ def vouch(stage):
     fleet, _, analysts = stage.open(FAMILIES, a=6)
     analysts.keep_changing(TEAMS)
     expect(stage, ["P51"], (0,), "vouch", "--yes")
-    for name, head_start, returns_empty in [("the coordinator is lost", 0, False), ("it is lost while a follower is behind", 1.2, True),
-                                            ("it is lost while it is one of two voters", 6, False)]:
+    for name, head_start, returns_empty in [("the coordinator is lost", 0, False), ("it is lost while a follower is behind", 1.2, True)]:
         stage.aim()
         lost, current, behind = seats(stage, 3)
         with stage.fault(name, *fleet.members, safety=["P51"]) as fault:
@@ -98,6 +97,21 @@ def vouch(stage):
             if returns_empty:
                 fleet.wipe_disk(lost)
             fleet.start(lost)
+    lost, current, behind = seats(stage, 3)
+    # The third cannot stand in for one of two voters. The documented way out is an empty folder.
+    with stage.fault("it is lost while it is one of two voters", *fleet.members, safety=["P13", "P51"]) as fault:
+        fleet.kill(behind)
+        must(stage, ["P51"], fleet.when(lambda status: len(voters(status)) == 2, 30), "a dead node still has its vote after 30 s")
+        sleep(3)
+        fleet.kill(lost, current)
+        alone = now()
+        fleet.restart(behind, current)
+        sleep(8)
+        expect(stage, ["P51"], (3,), "vouch", "--yes")
+        fault["no_majority"].append((alone, now()))
+        fleet.wipe_disk(lost)
+        fleet.start(lost)
+        stage.record.check(["P50", "P51"], stage.served(60), "no write for 60 s after the lost voter was started with an empty folder")
 
 
 def end_of_entries(segment):
