@@ -13,11 +13,11 @@
   a join's sides and condition, and a ranking's order. Each batch's shortest time counts, as cold code and pauses only add. What passes the
   allowance for simple expressions becomes steps, for the backfill and for upkeep. The clock is the event loop's, so the simulation stays repeatable.
 - A rebuild's restoration is estimated like any plan. It can fail at its very end, so the window must hold both ways, and one failover.
-- A change is refused if the load that stays and the added upkeep do not fit together. Nobody asked for this limit, so both are taken at their
+- A change that only adds state is refused if the present load and the added upkeep do not fit together. Nobody asked for this limit, so both are taken at their
   most hopeful: twice the speed, no cost for an epoch's first 0.1 s, and a quarter of the time free however busy the cluster is.
 
 ## Tests
-`KnownBudgetBugsTest`: `aCostlyExpression...`, `soIsOneThatFiltersJoinsOrSorts`, `aRebuildWhoseWayBack...` and `aChangeThatLeavesTooLittle...`.
+`KnownBudgetBugsTest`: `aCostlyExpression...`, `soIsOneThatFiltersJoinsOrSorts`, `aRebuildWhoseWayBack...`, `theWayBackIs...`, `aChangeThatLeavesTooLittle...` and `aChangeThatReplacesState...`.
 
 ## Cost
 Timing adds one pass over the samples to an estimate, and then up to 0.5% of the time in question: 0.25 s for a scan, and about 2 s in all.
@@ -26,3 +26,6 @@ A rebuild is estimated twice, and needs a window of about twice its old one. No 
 ## What remains
 A cost that only rare rows have is missed with them. While a migration runs, both versions are kept fresh and its backfills keep a floor, so on a
 cluster with no room to spare writers still slow down. To refuse that would leave such a cluster no way to change.
+
+We first applied the rule on upkeep to every change, less the rows that it frees. On a saturated cluster of four cores, parcels' 05 and 11 then came to 0.86 and 0.91,
+and more cores would have had them refused. Their estimates had the cluster busy 145% and 173% of the time, yet writers got 4,600 of 5,000 changes a second.

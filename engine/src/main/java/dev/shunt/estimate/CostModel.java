@@ -184,7 +184,7 @@ public final class CostModel {
                 pacing,
                 upkeep - freed,
                 leastUpkeep,
-                leastLoadThatStays() + leastUpkeep,
+                leastLoadAfter(leastUpkeep),
                 (long) footprint.diskBytes(0),
                 wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
     }
@@ -201,11 +201,17 @@ public final class CostModel {
         return model.forecast().estimate().upperSeconds() - FAILOVER_SECONDS + heldBack;
     }
 
-    /** What the state that stays would still take of the time, if epochs grew as long as they may. */
-    private double leastLoadThatStays() {
+    /**
+     * If epochs grew as long as they may. State that replaces other state may well cost no more than that did, and samples
+     * cannot tell the difference, so only a change that frees nothing is counted on top of the present load.
+     */
+    private double leastLoadAfter(double leastUpkeep) {
+        if (rowsPerSecondOutside(fed(plan.next().dataflow())) > 0) {
+            return leastUpkeep;
+        }
         Observations.Traffic traffic = observed.traffic();
         double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
-        return loadThatIsKept() * Math.min(forRows, MOST_LOAD_THAT_STAYS);
+        return traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
     }
 
     private double loadThatIsKept() {

@@ -32,7 +32,20 @@ public final class Scope {
     private final Optional<Scope> wayBack;
 
     public Scope(Dataflow live, Plan plan) {
-        this(live, plan.transition(), plan.rebuild().map(rebuild -> new Scope(live, rebuild.restoration())));
+        this(
+                live,
+                plan.transition(),
+                plan.rebuild()
+                        .map(rebuild -> ofWayBack(live, rebuild.restoration().transition())));
+    }
+
+    /** It starts from the live stores as it has them itself, which is without what was retained. */
+    private static Scope ofWayBack(Dataflow live, Dataflow restoration) {
+        Set<StoreId> present = live.storesById().keySet();
+        List<Store> kept = restoration.stores().stream()
+                .filter(store -> present.contains(store.id()))
+                .toList();
+        return new Scope(new Dataflow(kept), restoration);
     }
 
     Scope(Dataflow live, Dataflow transition) {

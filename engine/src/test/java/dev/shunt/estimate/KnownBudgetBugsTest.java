@@ -209,6 +209,39 @@ class KnownBudgetBugsTest {
         }
     }
 
+    /** The way back leaves out what is retained, so its groups have fewer accumulators than the live ones. */
+    @Test
+    void theWayBackIsEstimatedWhileAVersionIsRetained() {
+        loadScans();
+        String graph = with("SELECT %s, count(*) FROM scans GROUP BY 1") + """
+                CREATE MATERIALIZED VIEW depots AS SELECT depot, sum(kg) AS kg, %s AS other FROM scans GROUP BY 1;
+                CREATE MATERIALIZED VIEW scores AS SELECT score, other FROM depots JOIN audits USING (depot) ORDER BY 2, 1 LIMIT 3;
+                """;
+        rig.migrate(rig.plan(graph.formatted("kg", "sum(parcel)")));
+        rig.migrate(rig.plan(
+                graph.formatted("kg", "sum(id)"), new PlanOptions(false, false, false, Optional.empty(), 60_000)));
+        Plan rebuild = rig.plan(
+                graph.formatted("parcel", "sum(id)"), new PlanOptions(false, true, false, Optional.empty(), 60_000));
+
+        assertThat(rig.forecast(rebuild).secondsBack()).isPositive();
+    }
+
+    @Test
+    void aChangeThatReplacesStateIsNotRefusedOnAGuessOfTheDifference() {
+        loadScans();
+        rig.migrate(rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1")));
+        Plan plan = rig.plan(
+                with("SELECT parcel + 1, sum(kg) FROM scans GROUP BY 1"),
+                new PlanOptions(true, false, false, Optional.empty()));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, store -> store.equals(scans) ? 700_000.0 : 10_000.0));
+
+        Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
+
+        assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
     private void loadScans() {
         rig.load("scans", ROWS, id -> new Object[] {id, id % 100, id * 7_919, id * 31 % 1_009});
     }
