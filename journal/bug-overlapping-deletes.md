@@ -22,18 +22,18 @@ that had reserved its place counted rows that others deleted while it read.
 
 A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
 
-**Tests.** `OverlappingDeletesTest`, `LargeTransactionIT`, `LoadsTest`, `LockTableTest`, `DroppedTableIT`.
+**Tests.** `OverlappingDeletesTest`, `LargeTransactionIT`, `LoadsTest`, `LockTableTest`, `WriteSenderTest`, `DroppedTableIT`.
 
 **Where P23 cannot hold.** Let A be told `DELETE 1` in a transaction, and then stay silent. B deletes the same row, and must be answered within ten seconds.
 If B is told 0 and A rolls back, the row is there and always was. If B is told 1 and both commit, it was counted twice. So B must wait without limit, as in
 PostgreSQL, or one of them must be able to fail. A deadlock is the same case, and PostgreSQL fails one there too. Here B waits for 5 s, or 7 s if the holder has
 locked something meanwhile, and then takes the lock. The first to commit wins.
 
-Locks are also lost with the coordinator, and it holds no more than a million keys. Logging them would cost each `DELETE` another flush, to spare a `40001` that any
-transaction can get in a failover.
+The coordinator holds no more than a million keys, and only in memory. A new one grants nothing for half a second, in which the nodes tell it what they
+hold, up to 65,000 keys of each transaction. A node that is out of touch for longer can lose its locks, as it can its transactions.
 
 **Cost.**
-- A `DELETE` by key takes one more round to the coordinator, without the log. Any deletion can wait up to 7 s for another's open transaction.
+- A `DELETE` by key takes one more round to the coordinator, without the log. Any deletion can wait up to 7 s for another's open transaction, and half a second after an election.
 - Each deletion adds 8 bytes to the log, and the ledger keeps the last million.
 - A purge commits and says `40003` if it cannot learn what others deleted while it read: after 65,000 deleting transactions or a million keys, some of them within its
   bounds, or after one load with over 100,000 deletions there.

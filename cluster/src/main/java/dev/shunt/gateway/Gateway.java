@@ -52,6 +52,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final KeyLookup keyLookup;
     private final LayoutCache layouts;
     private final WriteSender writes;
+    private final RemoteLocks locks;
     private final Loads loads;
     private final Inspector inspector;
     private final BackupPoints backups;
@@ -74,6 +75,7 @@ public final class Gateway implements Database, Worker.Readers {
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
         keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), this::recentCatalog, shape);
+        locks = new RemoteLocks(coordinator);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator, () -> shape.get().featureLevel(), CoordinatorLink.PATIENCE);
         loads = new Loads(
@@ -102,6 +104,7 @@ public final class Gateway implements Database, Worker.Readers {
     public void learn(NodeId node, ToWorker.Probe probe) {
         pins.observe(probe);
         coordinator.learn(node);
+        locks.learn(probe.term());
         slowIn = probe.slowIn().map(Resource::toString);
         layouts.prefetch(probe.publishedVersion());
     }
@@ -133,7 +136,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public RowLocks rowLocks() {
-        return writes.newLocks();
+        return locks.open(writes.newHolder(), writes.tellsOfDeletions());
     }
 
     @Override

@@ -7,46 +7,38 @@ import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 
-/** Locks that the coordinator keeps. It is not {@code supported} if that may be of an earlier release, and then locks nothing. */
-record RemoteLocks(CoordinatorLink coordinator, WritePart.Id holder, boolean supported) implements RowLocks {
-    @Override
-    public long number() {
-        return holder.sequence();
+/** The locks that this node's transactions hold. The coordinator keeps them only in memory, so the next is told of them. */
+final class RemoteLocks {
+    /** Of one transaction. Any more are lost with the coordinator. */
+    private static final int MOST_REMEMBERED = 1 << 16;
+
+    private final CoordinatorLink coordinator;
+    private final Set<Held> open = ConcurrentHashMap.newKeySet();
+    private long term;
+
+    RemoteLocks(CoordinatorLink coordinator) {
+        this.coordinator = coordinator;
     }
 
-    @Override
-    public void lock(StoreId table, List<byte[]> keys) {
-        lock(written(table, keys));
+    /** They are not {@code supported} if the coordinator may be of an earlier release, and then lock nothing. */
+    RowLocks open(WritePart.Id holder, boolean supported) {
+        var locks = new Held(holder, supported);
+        open.add(locks);
+        return locks;
     }
 
-    @Override
-    public void lockTable(StoreId table) {
-        lock(new KeysWritten(List.of(KeyBounds.ofWholeTable(table)), Optional.empty()));
-    }
-
-    @Override
-    public void unlock(StoreId table, List<byte[]> keys) {
-        unlock(written(table, keys).hashes());
-    }
-
-    @Override
-    public void close() {
-        unlock(Optional.empty());
-    }
-
-    private void lock(KeysWritten keys) {
-        if (supported) {
-            var _ = coordinator.ask(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys));
-        }
-    }
-
-    /** If this is lost, the next to come takes the locks after a wait. */
-    private void unlock(Optional<long[]> hashes) {
-        if (supported) {
-            var _ = coordinator.call(ToCoordinator.UNLOCK, new ToCoordinator.Unlock(holder, hashes));
+    /** The link must know that term's coordinator already. */
+    synchronized void learn(long newTerm) {
+        if (newTerm > term) {
+            term = newTerm;
+            open.forEach(Held::lockAgain);
         }
     }
 
@@ -54,5 +46,70 @@ record RemoteLocks(CoordinatorLink coordinator, WritePart.Id holder, boolean sup
         var written = new KeysWritten.Builder(keys.size());
         keys.forEach(key -> written.add(RowChange.delete(table, key)));
         return written.build(true);
+    }
+
+    private final class Held implements RowLocks {
+        private final WritePart.Id holder;
+        private final boolean supported;
+        private final LongOpenHashSet hashes = new LongOpenHashSet(0);
+        private final KeyBounds.Builder bounds = new KeyBounds.Builder();
+
+        Held(WritePart.Id holder, boolean supported) {
+            this.holder = holder;
+            this.supported = supported;
+        }
+
+        @Override
+        public long number() {
+            return holder.sequence();
+        }
+
+        @Override
+        public void lock(StoreId table, List<byte[]> keys) {
+            lock(written(table, keys));
+        }
+
+        @Override
+        public void lockTable(StoreId table) {
+            lock(new KeysWritten(List.of(KeyBounds.ofWholeTable(table)), Optional.empty()));
+        }
+
+        @Override
+        public void unlock(StoreId table, List<byte[]> keys) {
+            unlock(written(table, keys).hashes());
+        }
+
+        @Override
+        public void close() {
+            open.remove(this);
+            unlock(Optional.empty());
+        }
+
+        private void lock(KeysWritten keys) {
+            if (supported) {
+                var _ = coordinator.ask(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, false));
+                keys.hashes().ifPresent(granted -> remember(granted, keys.bounds()));
+            }
+        }
+
+        private synchronized void remember(long[] granted, List<KeyBounds> within) {
+            LongStream.of(granted).limit(MOST_REMEMBERED - (long) hashes.size()).forEach(hashes::add);
+            within.forEach(bounds::add);
+        }
+
+        private synchronized void lockAgain() {
+            if (!hashes.isEmpty()) {
+                var keys = new KeysWritten(bounds.build(), Optional.of(hashes.toLongArray()));
+                var _ = coordinator.call(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, true));
+            }
+        }
+
+        /** If this is lost, the next to come takes the locks after a wait. */
+        private synchronized void unlock(Optional<long[]> some) {
+            some.ifPresentOrElse(given -> LongStream.of(given).forEach(hashes::remove), hashes::clear);
+            if (supported) {
+                var _ = coordinator.call(ToCoordinator.UNLOCK, new ToCoordinator.Unlock(holder, some));
+            }
+        }
     }
 }

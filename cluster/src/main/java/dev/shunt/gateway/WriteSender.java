@@ -2,7 +2,6 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
-import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
@@ -65,8 +64,9 @@ final class WriteSender {
         return send(write, reads.build(), deletions.build(write.counts()), Optional.empty(), false, _ -> {});
     }
 
-    synchronized RowLocks newLocks() {
-        return new RemoteLocks(coordinator, new WritePart.Id(gateway, ++lastSequence), tellsOfDeletions());
+    /** A name for a transaction's locks, which no commit has. */
+    synchronized WritePart.Id newHolder() {
+        return new WritePart.Id(gateway, ++lastSequence);
     }
 
     boolean tellsOfDeletions() {

@@ -172,7 +172,8 @@ public interface ToCoordinator {
         }
     }
 
-    record Locks(WritePart.Id holder, KeysWritten keys) {}
+    /** {@code again} if an earlier coordinator has granted them. */
+    record Locks(WritePart.Id holder, KeysWritten keys, boolean again) {}
 
     /** Without {@code hashes}, all that it holds or waits for. */
     record Unlock(WritePart.Id holder, Optional<long[]> hashes) {}

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
@@ -28,12 +31,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** When a committed load is acknowledged. */
+/** When a committed load is acknowledged, and what a new coordinator is told. */
 class WriteSenderTest implements Transport {
     private static final Outcome COMMITTED = new Outcome.Committed(new CommitPoint(7));
 
     private final List<NodeId> askedForFrontier = new ArrayList<>();
     private final CoordinatorLink link = new CoordinatorLink(this);
+    private final List<ToCoordinator.Locks> lockedAgain = new ArrayList<>();
     private boolean loading;
     private boolean cancelled;
     private boolean firstCoordinatorDies;
@@ -70,6 +74,26 @@ class WriteSenderTest implements Transport {
                 .hasMessageContaining("was committed");
     }
 
+    @Test
+    void aNewCoordinatorIsToldOfTheLocksThatAreStillHeld() {
+        link.learn(new NodeId(1));
+        var locks = new RemoteLocks(link);
+        var table = new StoreId(1);
+        byte[] kept = {1};
+        byte[] givenBack = {2};
+        try (RowLocks held = locks.open(new WritePart.Id(1, 1), true)) {
+            held.lock(table, List.of(kept, givenBack));
+            held.unlock(table, List.of(givenBack));
+            locks.learn(2);
+            locks.learn(2);
+        }
+        locks.learn(3);
+
+        assertThat(lockedAgain).hasSize(1);
+        assertThat(lockedAgain.getFirst().keys().hashes().orElseThrow())
+                .containsExactly(WritePart.keyHash(table, kept));
+    }
+
     private void commitALoad() {
         link.learn(new NodeId(1));
         var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
@@ -95,6 +119,12 @@ class WriteSenderTest implements Transport {
             return firstCoordinatorDies && to.number() == 1
                     ? CompletableFuture.failedFuture(new TransportException("it has died"))
                     : CompletableFuture.completedFuture(null);
+        }
+        if (request instanceof ToCoordinator.Locks locks && locks.again()) {
+            lockedAgain.add(locks);
+        }
+        if (endpoint.reply() == Void.class) {
+            return CompletableFuture.completedFuture(null);
         }
         Object reply = endpoint.equals(ToCoordinator.WRITE) ? new WriteResult.Decided(COMMITTED) : loading;
         return CompletableFuture.completedFuture(endpoint.reply().cast(reply));

@@ -26,7 +26,9 @@ public final class DeleteLocks {
     }
 
     public CompletableFuture<Void> lock(ToCoordinator.Locks request) {
-        return table.lock(request.holder(), request.keys());
+        return request.again()
+                ? table.restore(request.holder(), request.keys())
+                : table.lock(request.holder(), request.keys());
     }
 
     public CompletableFuture<Void> unlock(ToCoordinator.Unlock request) {

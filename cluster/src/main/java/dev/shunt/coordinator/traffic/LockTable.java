@@ -27,6 +27,9 @@ final class LockTable {
     /** A client may be silent in a transaction for ten minutes, so only a node that has died leaves locks for longer. */
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(15);
 
+    /** A new coordinator grants nothing for so long, in which the nodes tell it of the locks that they hold. */
+    static final Duration GRACE = Duration.ofMillis(500);
+
     /** Beyond this a key is waited for, but not held. */
     private static final int MOST_KEYS = 1 << 20;
 
@@ -87,11 +90,13 @@ final class LockTable {
     private record Request(WritePart.Id holder, Keys keys, Duration since, CompletableFuture<Void> granted) {}
 
     private final Supplier<Duration> clock;
+    private final Duration createdAt;
     private final Map<WritePart.Id, Held> held = new LinkedHashMap<>();
     private final List<Request> waiting = new ArrayList<>();
 
     LockTable(Supplier<Duration> clock) {
         this.clock = clock;
+        createdAt = clock.get();
     }
 
     CompletableFuture<Void> lock(WritePart.Id holder, KeysWritten keys) {
@@ -101,6 +106,13 @@ final class LockTable {
         } else {
             grant(request);
         }
+        return request.granted;
+    }
+
+    /** For those that an earlier coordinator granted. */
+    CompletableFuture<Void> restore(WritePart.Id holder, KeysWritten keys) {
+        var request = new Request(holder, Keys.of(keys), clock.get(), new CompletableFuture<>());
+        grant(request);
         return request.granted;
     }
 
@@ -152,6 +164,9 @@ final class LockTable {
 
     /** One that holds locks does not queue, as those ahead of it may be waiting for it. */
     private boolean mustWait(Request request, List<Request> ahead) {
+        if (clock.get().minus(createdAt).compareTo(GRACE) < 0) {
+            return true;
+        }
         boolean patient = clock.get().minus(request.since).compareTo(WAIT_FOR_IDLE) < 0;
         return held.entrySet().stream()
                         .filter(other -> patient || other.getValue().at.compareTo(request.since) > 0)

@@ -9,11 +9,30 @@ import dev.shunt.protocol.WritePart;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LockTableTest {
-    private Duration now = Duration.ZERO;
-    private final LockTable table = new LockTable(() -> now);
+    private Duration now = LockTable.GRACE.negated();
+    private LockTable table = new LockTable(() -> now);
+
+    @BeforeEach
+    void passTheGrace() {
+        now = Duration.ZERO;
+    }
+
+    @Test
+    void aNewCoordinatorFirstHearsOfTheLocksThatAreHeld() {
+        table = new LockTable(() -> now);
+        CompletableFuture<Void> rival = lock(2, 10);
+        CompletableFuture<Void> unrelated = lock(3, 11);
+        assertThat(table.restore(holder(1), keys(true, 10))).isDone();
+
+        now = LockTable.GRACE;
+        table.review();
+        assertThat(rival).isNotDone();
+        assertThat(unrelated).isDone();
+    }
 
     @Test
     void thoseWhoWaitTakeTurnsAndAHolderDoesNotQueueBehindThem() {
