@@ -33,6 +33,11 @@ range in the simulation, and so do the random storms. `ResumedBackfillTest` resu
 A ranking could at first pause only where a batch happened to end with a partition, so one with partitions of 47 rows was repeated whole. A batch that
 begins within a partition now ends with it (`ResumedScanTest`). That class and `ResumeTest` show the partition, `FedValues` and `history` as expected failures.
 
+**A resumed backfill seemed to redo rows that it had never read.** The check of the promises saw `rows_redone` rise with no fault, by 88,940 rows
+after a step had finished (P6, P41). Progress was compared by fill, but a fill has several backfills, which share a pass at first, resume with one each,
+and end at different times. `LostRows` now goes by each backfill's own position, which a checkpoint records (`FillProgress.rowsReachedByScan`, level 2).
+`ResumeTest.historyCountsExactlyTheRowsThatTwoBackfillsOfOneSourceReadAgain` and `LostRowsTest` show it.
+
 **Cost.** While a backfill runs, a write to one of its sources also copies the old entry to the fork. A backfill of over a second writes its shuffled rows
 to all replicas, until it is attached, and the bound on disk has a term for that. Scans stand still for up to a ninth of their time, and there are more checkpoints.
 At feature level 2, `BuildOrder` and `BuildStatus` have one more component, and the space of backfills has a second kind of record. A later release

@@ -1,12 +1,16 @@
 package dev.shunt.ledger;
 
 import dev.shunt.change.TableWork;
+import dev.shunt.engine.build.ScanCount;
+import dev.shunt.engine.build.ScanId;
 import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -17,6 +21,7 @@ import java.util.stream.Stream;
  * @param finished every fill has reached its end on every shard
  * @param rowsRescannedByFill those of the scanned rows that a backfill read again, as a failover had lost its work
  * @param diskBytesByNode what the checkpoints have put on each disk for the stores that the migration writes
+ * @param rowsReachedByScan the furthest that each backfill has come in each of its sources, saved or not
  */
 public record FillProgress(
         long migration,
@@ -25,7 +30,27 @@ public record FillProgress(
         Map<Integer, Long> rowsScannedByFill,
         Map<Integer, Long> rowsRescannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
-        Map<NodeId, Long> diskBytesByNode) {
+        Map<NodeId, Long> diskBytesByNode,
+        @Since(2) Optional<Map<ScanId, Long>> rowsReachedByScan) {
+    public FillProgress(
+            long migration,
+            boolean undoing,
+            boolean finished,
+            Map<Integer, Long> rowsScannedByFill,
+            Map<Integer, Long> rowsRescannedByFill,
+            Map<Integer, Long> rowsWrittenByStore,
+            Map<NodeId, Long> diskBytesByNode) {
+        this(
+                migration,
+                undoing,
+                finished,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytesByNode,
+                Optional.empty());
+    }
+
     public static FillProgress none(long migration) {
         return new FillProgress(migration, false, false, Map.of(), Map.of(), Map.of(), Map.of());
     }
@@ -63,7 +88,8 @@ public record FillProgress(
                             each.rowsScannedByFill,
                             each.rowsRescannedByFill,
                             each.rowsWrittenByStore,
-                            own);
+                            own,
+                            each.rowsReachedByScan);
                 })
                 .toList();
     }
@@ -115,7 +141,32 @@ public record FillProgress(
                 sum(rowsScannedByFill, later.rowsScannedByFill),
                 sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
-                sum(diskBytesByNode, later.diskBytesByNode));
+                sum(diskBytesByNode, later.diskBytesByNode),
+                furthest(later.rowsReachedByScan.orElse(Map.of())));
+    }
+
+    public FillProgress at(Map<ScanId, ScanCount> scans) {
+        var reached = new TreeMap<ScanId, Long>();
+        scans.forEach((scan, count) -> reached.put(scan, count.reached()));
+        return new FillProgress(
+                migration,
+                undoing,
+                finished,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytesByNode,
+                furthest(reached));
+    }
+
+    public long rowsReached(ScanId scan) {
+        return rowsReachedByScan.orElse(Map.of()).getOrDefault(scan, 0L);
+    }
+
+    private Optional<Map<ScanId, Long>> furthest(Map<ScanId, Long> others) {
+        var all = new TreeMap<>(others);
+        rowsReachedByScan.ifPresent(own -> own.forEach((scan, rows) -> all.merge(scan, rows, Math::max)));
+        return all.isEmpty() ? Optional.empty() : Optional.of(all);
     }
 
     private static <K extends Comparable<K>> Map<K, Long> sum(Map<K, Long> first, Map<K, Long> second) {

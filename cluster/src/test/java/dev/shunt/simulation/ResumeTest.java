@@ -11,11 +11,14 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.simulation.EveryStepTest.Fault;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -123,6 +126,36 @@ class ResumeTest {
         long redone = redone(struck.migrate(Change.IN_PLACE.target()));
 
         assertThat(redone).isPositive().isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+    }
+
+    /** They begin with one pass through their source, and resume with one each. */
+    @Test
+    void historyCountsExactlyTheRowsThatTwoBackfillsOfOneSourceReadAgain() {
+        Definition target = Change.GREEN.target().toggle(Feature.WEIGHTS);
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        calm.migrate(target);
+        long onePass = calm.migration().plan().transition().fills().stream()
+                .mapToLong(fill -> calm.cluster.audits.scans().rowsScanned(Set.of(fill)))
+                .max()
+                .orElseThrow();
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        var beforeTheFault = new AtomicLong();
+        afterARecordedRange(
+                struck,
+                () -> Ambush.lay(struck.cluster, MigrationStep.CUT, Ambush.Moment.BEFORE, caught -> {
+                    beforeTheFault.set(struck.rowsScanned());
+                    EveryStepTest.strike(struck, Fault.SHARD_LEADER_CRASHES_BEFORE, caught);
+                }));
+
+        MigrationReport report = struck.migrate(target);
+
+        long restOfSecondPass = onePass - beforeTheFault.get();
+        assertThat(report.work())
+                .filteredOn(work -> work.name().equals("by_customer"))
+                .singleElement()
+                .returns(struck.rowsScanned() - calm.rowsScanned() - restOfSecondPass, TableWork::rowsRedone);
     }
 
     /** The next coordinator has only the journal to go by. A checkpoint in the midst of a range counts rows that it does not keep. */

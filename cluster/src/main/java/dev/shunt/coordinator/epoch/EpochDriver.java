@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -53,7 +52,7 @@ final class EpochDriver {
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
     private final LargeLoadFeed loadFeed;
-    private final Map<Integer, Long> reachedByFill;
+    private final LostRows.Marks scanMarks;
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
@@ -94,8 +93,8 @@ final class EpochDriver {
             Pace pace,
             EpochFailureHandler failures,
             Checkpoint from,
-            Map<Integer, Long> reachedByFill) {
-        this.reachedByFill = reachedByFill;
+            LostRows.Marks scanMarks) {
+        this.scanMarks = scanMarks;
         this.failures = failures;
         this.term = term;
         this.roster = roster;
@@ -288,7 +287,7 @@ final class EpochDriver {
         return builds.stream()
                 .filter(build -> build.isOf(running))
                 .findFirst()
-                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), reachedByFill));
+                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), scanMarks));
     }
 
     private void finish(Ledger.Work work, List<EpochReport> reports) {

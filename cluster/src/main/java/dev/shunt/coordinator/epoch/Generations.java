@@ -16,9 +16,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -43,8 +41,7 @@ public final class Generations {
     private final FailingDisks disks;
     private final FullDisks fullDisks;
     private Optional<EpochDriver> running = Optional.empty();
-    /** How many rows each fill has come to in this term's generations, whether or not a checkpoint has them. */
-    private final Map<Integer, Long> reachedByFill = new HashMap<>();
+    private final LostRows.Marks scanMarks = new LostRows.Marks();
 
     private boolean starting;
 
@@ -180,7 +177,7 @@ public final class Generations {
         ClusterState state = term.state();
         var workers = new GenerationWorkers(
                 term, roster, disks, new Generation(state.generation().number() + 1, leaders));
-        reachedByFill.keySet().retainAll(state.journal().dataflow().fills());
+        scanMarks.keepOnly(state.journal().dataflow().fills());
         Checkpoint from = state.checkpoint();
         LOG.info(
                 "starting generation {} on {} nodes, from checkpoint {} at point {}",
@@ -188,7 +185,7 @@ public final class Generations {
                 workers.generation().members().size(),
                 from.id().number(),
                 from.point().position());
-        var driver = new EpochDriver(term, roster, workers, pace, failures, from, reachedByFill);
+        var driver = new EpochDriver(term, roster, workers, pace, failures, from, scanMarks);
         running = Optional.of(driver);
         workers.record(
                 new Step.StartGeneration(workers.generation(), from.id()),

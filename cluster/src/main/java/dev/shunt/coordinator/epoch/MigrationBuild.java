@@ -3,6 +3,8 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.ScanCount;
+import dev.shunt.engine.build.ScanId;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.estimate.Pacing;
@@ -26,19 +28,15 @@ final class MigrationBuild {
     /** The end of the log when it was taken up. Rows that were written by then count as old rows. */
     private final CommitPoint judgedFrom;
 
-    private final Map<Integer, Long> scannedInGeneration = new TreeMap<>();
-    /** The rows of the ranges that earlier generations saved. */
-    private final Map<Integer, Long> keptByFill = new TreeMap<>();
-    /** As in {@link Generations}, which it is shared with. */
-    private final Map<Integer, Long> reachedByFill;
+    private final LostRows lost;
 
     private boolean backfillsDone;
 
     /** The backfills are done, and what they found has been judged. */
     private boolean filled;
 
-    MigrationBuild(RunningMigration running, CommitPoint committed, Map<Integer, Long> reachedByFill) {
-        this.reachedByFill = reachedByFill;
+    MigrationBuild(RunningMigration running, CommitPoint committed, LostRows.Marks marks) {
+        lost = new LostRows(marks, running.progress());
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
         fills = running.plan().transition().fills();
@@ -106,12 +104,16 @@ final class MigrationBuild {
                 ? atStart.migration().obstacle(failures)
                 : Optional.empty();
         obstacle.ifPresent(rollBack);
+        var scans = new TreeMap<ScanId, ScanCount>();
         reports.stream()
                 .map(EpochReport::builds)
                 .reduce(BuildStatus::and)
                 .flatMap(BuildStatus::ranges)
-                .ifPresent(ranges -> keptByFill.putAll(ranges.rowsKeptByFill()));
-        FillProgress progress = progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of());
+                .ifPresent(ranges -> scans.putAll(ranges.scans()));
+        scans.keySet().removeIf(scan -> !fills.contains(scan.fill()));
+        lost.positions(scans);
+        FillProgress progress =
+                progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of()).at(scans);
         for (EpochReport report : reports) {
             var scanned = new TreeMap<>(report.outcome().rowsScannedByFill());
             scanned.keySet().retainAll(fills);
@@ -124,15 +126,7 @@ final class MigrationBuild {
     }
 
     private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {
-        var rescanned = new TreeMap<Integer, Long>();
-        scanned.forEach((fill, rows) -> {
-            long before = keptByFill.getOrDefault(fill, 0L) + scannedInGeneration.merge(fill, rows, Long::sum) - rows;
-            long lost = Math.max(atStart.progress().rowsScannedOnce(fill), reachedByFill.getOrDefault(fill, 0L));
-            reachedByFill.merge(fill, before + rows, Math::max);
-            if (before < lost) {
-                rescanned.put(fill, Math.min(rows, lost - before));
-            }
-        });
-        return new FillProgress(migration(), atStart.isUndoing(), finished, scanned, rescanned, written, Map.of());
+        return new FillProgress(
+                migration(), atStart.isUndoing(), finished, scanned, lost.among(scanned), written, Map.of());
     }
 }

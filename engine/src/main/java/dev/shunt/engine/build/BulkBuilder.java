@@ -124,7 +124,7 @@ public final class BulkBuilder {
         SavedRanges saved = snapshot.resumed().get(owner.backfill.id());
         int source = owner.backfill.sources().indexOf(plan.source);
         ScanPoint point = saved.points().get(source);
-        owner.kept(plan.fills, point.rowsRead());
+        owner.count(plan.fills, new ScanCount(point.rowsRead(), 0));
         scheduler.add(new ScanTask(this, plan, snapshot.retain(), saved.sourcesIn(snapshot.state()), point));
         if (source == 0) {
             scheduler.add(new ReloadTask(owner, snapshot.retain(), saved));

@@ -11,10 +11,8 @@ import java.util.TreeSet;
  *
  * @param paused those whose scans stand still on all the nodes, with all that they sent arrived
  * @param scanning those that any of the nodes has a scan left of, so that none can have begun to sort
- * @param rowsKeptByFill the rows that earlier generations scanned, and that this one need not
  */
-public record RangeStatus(
-        SortedSet<BackfillId> paused, SortedSet<BackfillId> scanning, Map<Integer, Long> rowsKeptByFill) {
+public record RangeStatus(SortedSet<BackfillId> paused, SortedSet<BackfillId> scanning, Map<ScanId, ScanCount> scans) {
     /** With the same backfills on other nodes. */
     RangeStatus and(RangeStatus other) {
         RangeStatus all = plus(other);
@@ -24,10 +22,10 @@ public record RangeStatus(
 
     /** With other backfills on the same node. */
     RangeStatus plus(RangeStatus other) {
-        var all = new RangeStatus(new TreeSet<>(paused), new TreeSet<>(scanning), new TreeMap<>(rowsKeptByFill));
+        var all = new RangeStatus(new TreeSet<>(paused), new TreeSet<>(scanning), new TreeMap<>(scans));
         all.paused.addAll(other.paused);
         all.scanning.addAll(other.scanning);
-        other.rowsKeptByFill.forEach((fill, rows) -> all.rowsKeptByFill.merge(fill, rows, Long::sum));
+        other.scans.forEach((scan, count) -> all.scans.merge(scan, count, ScanCount::plus));
         return all;
     }
 }

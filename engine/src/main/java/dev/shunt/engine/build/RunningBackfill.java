@@ -49,7 +49,7 @@ final class RunningBackfill {
     /** What is sent after a range has ended must wait, on each peer, for the epoch that saves that range. */
     private volatile long rangeEpoch;
 
-    private final Map<Integer, Long> rowsKeptByFill = new TreeMap<>();
+    private final Map<ScanId, ScanCount> counts = new TreeMap<>();
     private int reloadsLeft;
     private int scansLeft;
     private boolean sorting;
@@ -144,8 +144,8 @@ final class RunningBackfill {
         sortIfComplete();
     }
 
-    synchronized void kept(Set<Integer> fills, long rows) {
-        fills.forEach(fill -> rowsKeptByFill.merge(fill, rows, Long::sum));
+    synchronized void count(Set<Integer> fills, ScanCount more) {
+        fills.forEach(fill -> counts.merge(new ScanId(backfill.id().store(), fill), more, ScanCount::plus));
     }
 
     boolean savesRanges() {
@@ -179,7 +179,7 @@ final class RunningBackfill {
         return new RangeStatus(
                 new TreeSet<>(paused ? Set.of(backfill.id()) : Set.of()),
                 new TreeSet<>(scansLeft > 0 ? Set.of(backfill.id()) : Set.of()),
-                new TreeMap<>(rowsKeptByFill));
+                new TreeMap<>(counts));
     }
 
     /** What each shard is to save in an epoch that advances the backfills. */

@@ -172,12 +172,9 @@ final class ScanTask implements BuildTask {
     /** A join that multiplies rows is charged for what it gives, as that is then most of the work. */
     private void charge() {
         long rows = Math.max(scan.rowsRead(), rowsGiven);
-        builder.scanned(
-                migration(),
-                snapshot.shard(),
-                plan.fills,
-                scan.rowsRead() - rowsReported,
-                (rows - rowsCharged) * plan.price);
+        var read = new ScanCount(0, scan.rowsRead() - rowsReported);
+        plan.backfills.forEach(backfill -> backfill.count(plan.fills, read));
+        builder.scanned(migration(), snapshot.shard(), plan.fills, read.read(), (rows - rowsCharged) * plan.price);
         rowsReported = scan.rowsRead();
         rowsCharged = rows;
     }
