@@ -109,6 +109,19 @@ class OneNodeSlowTest {
         rehearsal.finish();
     }
 
+    /** Each report comes just in time, but tells of the node as it was before its link clogged. */
+    @Test
+    void aNodeWhoseReportsTrickleInLosesItsWorkWithinFiveSeconds() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+
+        cluster.network.delay(victim, Duration.ofMillis(1_400));
+        rehearsal.world.runFor(ofSeconds(5));
+
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+    }
+
     private static Rehearsal rehearse(int nodes) {
         return rehearse(1, nodes);
     }

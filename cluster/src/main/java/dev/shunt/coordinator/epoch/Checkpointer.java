@@ -40,6 +40,7 @@ final class Checkpointer {
     private final LeaderTerm term;
     private final Roster roster;
     private final GenerationWorkers workers;
+    private final ReplayDebt debt;
     private boolean saving;
     private boolean onOneHost;
     private boolean hasUnsavedStep;
@@ -56,7 +57,8 @@ final class Checkpointer {
 
     private record Cut(CheckpointId parent, List<FillProgress> progress) {}
 
-    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers) {
+    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers, ReplayDebt debt) {
+        this.debt = debt;
         this.term = term;
         this.roster = roster;
         this.workers = workers;
@@ -113,6 +115,7 @@ final class Checkpointer {
             return false;
         }
         boolean wanted = hasUnsavedStep
+                || debt.isHolding()
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
@@ -129,6 +132,7 @@ final class Checkpointer {
         List<FillProgress> filled = progress;
         lastCut = Optional.of(new Cut(parent, filled));
         saving = true;
+        debt.cut();
         cutAt = term.loop().now();
         hasUnsavedStep = false;
         unsavedWork = 0;
@@ -164,6 +168,7 @@ final class Checkpointer {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);
             saving = false;
+            debt.recorded();
             pressureAfterEpoch = 0;
             recordedAt = term.loop().now();
         });
@@ -178,7 +183,7 @@ final class Checkpointer {
         }
     }
 
-    private boolean canBeDurable() {
+    boolean canBeDurable() {
         SortedSet<NodeId> usable = roster.usable();
         return term.shape().shards().stream()
                 .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));

@@ -51,6 +51,7 @@ final class EpochDriver {
     private final Pace pace;
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
+    private final ReplayDebt debt = new ReplayDebt();
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
     private EpochId epoch;
@@ -100,7 +101,7 @@ final class EpochDriver {
         this.roster = roster;
         this.workers = workers;
         this.pace = pace;
-        checkpoints = new Checkpointer(term, roster, workers);
+        checkpoints = new Checkpointer(term, roster, workers, debt);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
@@ -119,11 +120,32 @@ final class EpochDriver {
         busy = false;
     }
 
-    /** Whether a new generation would have next to nothing to replay. */
+    /** Whether a checkpoint has just been recorded, and no backfill would lose work. */
     boolean isAtCheckpoint() {
+        return caughtUp && checkpoints.isFresh() && isNotBuilding();
+    }
+
+    boolean hasLittleToReplay() {
+        return debt.allowsAMove(timeForWaitingWrites());
+    }
+
+    /** Only a checkpoint lessens the debt, so nobody waits while none can be taken. */
+    boolean holdsWriters(boolean beforeAMove) {
+        Duration most = beforeAMove && isNotBuilding() ? ReplayDebt.MOST_BEFORE_A_MOVE : ReplayDebt.MOST;
         return caughtUp
-                && checkpoints.isFresh()
-                && fills.filter(BuildDriver::isComputing).isEmpty();
+                && debt.holdsWriters(timeForWaitingWrites(), most, term.loop().now())
+                && checkpoints.canBeDurable();
+    }
+
+    private boolean isNotBuilding() {
+        return fills.filter(BuildDriver::isComputing).isEmpty();
+    }
+
+    /** A large load is computed out of the way of other writes, and must not count against them. */
+    private Duration timeForWaitingWrites() {
+        return term.ledger().hasUnpublishedLargeLoad()
+                ? Duration.ZERO
+                : pace.timeFor(term.ledger().rowsAfter(point));
     }
 
     List<FillProgress> progressSince(Checkpoint recorded) {
@@ -366,6 +388,7 @@ final class EpochDriver {
             checkpoints.stepFinished();
         }
         if (!forFills) {
+            debt.computed(took, pace.timeFor(writes.rows() - writes.largeLoadRows()));
             pace.observe(took, writes);
         }
         if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {

@@ -44,6 +44,7 @@ public final class Generations {
     private final LostRows.Marks scanMarks = new LostRows.Marks();
 
     private boolean starting;
+    private boolean wantsToMove;
 
     public Generations(LeaderTerm term, Roster roster, Pace pace, SemanticsKeeper semantics) {
         this.semantics = semantics;
@@ -106,14 +107,7 @@ public final class Generations {
         fullDisks.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
-        if (running.isPresent()
-                && running.get().isAtCheckpoint()
-                && !term.ledger().needsEpochBeforeLoad()
-                && disks.isEmpty()
-                && allReplicasAreReady()
-                && !isBalanced()) {
-            abandon("its leaders are no longer the best placed");
-        }
+        running.filter(EpochDriver::isAtCheckpoint).ifPresent(this::reviewBalance);
         if (mayRepeatALostGeneration()) {
             skipGenerations();
         } else if (running.isPresent()) {
@@ -124,6 +118,19 @@ public final class Generations {
             bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node))
                     .filter(semantics::admits)
                     .ifPresent(this::start);
+        }
+    }
+
+    /** Whether more writes would make a failover take too long. */
+    public boolean holdsWriters() {
+        return running.filter(driver -> driver.holdsWriters(wantsToMove)).isPresent();
+    }
+
+    private void reviewBalance(EpochDriver driver) {
+        wantsToMove =
+                !term.ledger().needsEpochBeforeLoad() && disks.isEmpty() && allReplicasAreReady() && !isBalanced();
+        if (wantsToMove && driver.hasLittleToReplay()) {
+            abandon("its leaders are no longer the best placed");
         }
     }
 
@@ -168,6 +175,7 @@ public final class Generations {
         workers.fail(reason);
         fullDisks.generationEnded(reason);
         running = Optional.empty();
+        wantsToMove = false;
         starting = true;
         term.afterwards(
                 failures.generationEnded(workers), () -> term.loop().schedule(RETRY_DELAY, () -> starting = false));

@@ -19,10 +19,14 @@ public final class Pace {
     /** Every write that is taken during a failover lengthens the replay that earlier ones are waiting for. */
     private static final long UNPUBLISHED_ROWS_DURING_RECOVERY = 20_000;
 
+    /** After an epoch that took too long, one quick one says little. */
+    private static final int EPOCHS_OF_CAUTION = 8;
+
     private final Limits limits;
     private final TrafficMeter meter;
     private final LoadPace loads;
     private long epochRows;
+    private int cautiousEpochs;
     private Duration plainEpoch = Duration.ZERO;
 
     public Pace(Limits limits, Duration now) {
@@ -57,6 +61,11 @@ public final class Pace {
         return epochRows;
     }
 
+    /** At most what so many written rows take to compute. */
+    Duration timeFor(long rows) {
+        return EPOCH_TARGET.multipliedBy(rows).dividedBy(epochRows);
+    }
+
     /** Writers wait beyond this, as more could not be shown within the promised time. */
     public long unpublishedRows(boolean recovering) {
         return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
@@ -68,7 +77,7 @@ public final class Pace {
             long logged = writes.portions().stream()
                     .mapToLong(portion -> portion.changes().rows())
                     .sum();
-            Duration ofLogged = EPOCH_TARGET.multipliedBy(logged).dividedBy(epochRows);
+            Duration ofLogged = timeFor(logged);
             loads.observe(Collections.max(List.of(took.minus(ofLogged), took.dividedBy(4))), writes);
         }
         long others = writes.rows() - writes.largeLoadRows();
@@ -83,8 +92,10 @@ public final class Pace {
         double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
         if (headroom < 1) {
             resize(Math.min(epochRows, rowsWritten * headroom));
+            cautiousEpochs = EPOCHS_OF_CAUTION;
         } else if (2 * rowsWritten >= epochRows) {
-            resize(epochRows * Math.clamp(headroom, 0.5, 2));
+            resize(epochRows * Math.min(headroom, cautiousEpochs > 0 ? 1.1 : 2));
+            cautiousEpochs = Math.max(0, cautiousEpochs - 1);
         }
         plainEpoch = plainEpoch.plus(took).dividedBy(2);
     }

@@ -53,6 +53,7 @@ public final class Roster {
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
+    private final Map<NodeId, Duration> lastAsked = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
     /** Those whose silence has been logged. */
@@ -80,6 +81,7 @@ public final class Roster {
             LOG.info("{} is back", node);
         }
         lastHeard.put(node, term.loop().now());
+        lastAsked.put(node, askedAt);
         slow.heard(node, report.slowIn(), askedAt);
         if (before == null || slow.isNews(node, report.latencies())) {
             // A coordinator that is itself slow may run only for a moment at a time.
@@ -269,9 +271,9 @@ public final class Roster {
                         Retention::and);
     }
 
-    /** A clogged link also holds up the report that would tell of it. */
+    /** A clogged link also holds up the report that would tell of it. One that has just come may be as old as its question. */
     private Latencies latenciesOf(NodeId node, Report report) {
-        Duration overdue = term.loop().since(lastHeard.get(node));
+        Duration overdue = term.loop().since(lastAsked.get(node));
         return overdue.compareTo(LONGEST_BETWEEN_REPORTS) > 0
                 ? report.latencies().withNetwork(overdue)
                 : report.latencies();

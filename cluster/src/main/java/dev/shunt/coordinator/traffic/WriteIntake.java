@@ -167,6 +167,7 @@ public final class WriteIntake {
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
         boolean open =
                 term.ledger().unpublishedRows() - largeLoadRows() < pace.unpublishedRows(!generations.isServing())
+                        && !generations.holdsWriters()
                         && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;

@@ -1,0 +1,113 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Writers offer more than the shards can take, and saving is slow. So all that may be owed at a failover is owed. */
+class FailoverAtFullRateTest {
+    private static final int ROWS_A_SECOND = 100;
+    private static final int ROWS_A_WRITE = 10;
+    private static final Duration SAVING = ofMillis(2_500);
+    private static final Duration PATIENCE = ofMinutes(2);
+
+    private final World world = new World(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            world,
+            Setup.steady()
+                    .withSlowestTask(ofMillis(2))
+                    .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000))
+                    .with(new Limits(10_000_000, ROWS_A_SECOND, 1_000)));
+    private final Client.Reading basis;
+    private final NodeId coordinator;
+    private final NodeId victim;
+
+    FailoverAtFullRateTest() {
+        await(cluster.operator.setUp(Definition.PLAIN.toggle(Feature.NOTES), cluster.rows));
+        cluster.traffic.stop();
+        world.runFor(ofSeconds(10));
+        coordinator = cluster.log.leader().orElseThrow();
+        victim = cluster.state().generation().leaders().stream()
+                .filter(node -> !node.equals(coordinator))
+                .findFirst()
+                .orElseThrow();
+        basis = await(cluster.member(coordinator).client().read(true, Duration.ZERO, _ -> false));
+    }
+
+    @Test
+    void writesAppearInTimeThoughANodeFreezesJustBeforeACheckpointIsRecorded() {
+        saturate();
+        world.runFor(ofSeconds(15));
+        long checkpoint = cluster.state().checkpoint().id().number();
+        world.runUntil(
+                "a checkpoint",
+                PATIENCE,
+                () -> cluster.state().checkpoint().id().number() > checkpoint);
+        world.runFor(SAVING.minusMillis(100));
+
+        cluster.pause(victim);
+        world.runFor(ofSeconds(20));
+
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void leadersMoveBackOnlyWhenThereIsLittleToReplay() {
+        cluster.crash(victim);
+        world.runFor(ofSeconds(10));
+        saturate();
+        world.runFor(ofSeconds(15));
+
+        cluster.revive(victim);
+        world.runUntil(
+                "its leaders",
+                PATIENCE,
+                () -> cluster.state().generation().leaders().contains(victim));
+
+        assertThat(cluster.log.witness().rowsAfter(cluster.state().checkpoint().point()))
+                .isLessThan(2 * ROWS_A_SECOND);
+    }
+
+    private void saturate() {
+        cluster.network.chargeFor(request -> switch (request) {
+            case ToWorker.RunEpoch epoch ->
+                ofSeconds(epoch.writes().stream().mapToLong(Portion::rows).sum())
+                        .dividedBy(ROWS_A_SECOND / 2);
+            case ToWorker.AwaitCheckpoint _ -> SAVING;
+            default -> Duration.ZERO;
+        });
+        write(0);
+    }
+
+    private void write(int first) {
+        List<Put> puts = IntStream.range(first, first + ROWS_A_WRITE)
+                .mapToObj(id -> new Put(
+                        "notes", id % 200, List.of(id % 5), basis.publication().version()))
+                .toList();
+        var _ = cluster.member(coordinator)
+                .client()
+                .write(basis, puts)
+                .whenComplete((_, _) -> write(first + ROWS_A_WRITE));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return world.await("an answer", PATIENCE, future);
+    }
+}

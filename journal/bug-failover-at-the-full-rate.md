@@ -1,0 +1,24 @@
+# A plain failover at the full rate took over 10 s
+
+**How it showed.** The referee, on `parcels` with 20M rows, 60,000 changes a second and faults, saw an acknowledged write take 10.5 s to appear.
+In a later run with the epochs logged, new generations replayed up to 139,000 writes, where the shards took about 25,000 a second.
+Moving leaders back to a node that was well, which is by choice, stopped all views for 8.3 s.
+
+**Cause.** Nothing bounded the sum of what a failover owes: the writes in the checkpoint being saved, those computed since, and two epochs that wait.
+The slower the save, the more it was. A checkpoint that had just been recorded was taken to leave nothing to replay, though it was cut a whole save earlier.
+And one quick epoch doubled the size of the next, so on an uneven machine epochs took nearer two seconds than one.
+
+**Fix.** `ReplayDebt` adds up the three, in seconds of computing. At 3 s writers wait, and a checkpoint is due. Before leaders move by choice the bound is 1 s, and they
+move only once the debt is near that. Writers wait for at most 3 s of any one checkpoint, and not at all while none can be taken, so a slow save cannot stop ingest.
+After an epoch that took too long, the next eight grow by a tenth at most.
+
+**Tests.** `FailoverAtFullRateTest`. Without the fix a write took 10.8 s there, and a move had four epochs to replay.
+
+**Cost.** A cluster that is offered more than it can take ingests less while saving a checkpoint takes longer than an epoch. No format changes.
+
+## A clogged link was noticed late (P49)
+**How it showed.** In the scenario `slow`, a follower whose link was capped at 500 kbit was called slow only after 9 s, and reads lacked a write for 11.2 s.
+
+**Cause.** A node counted as slow once no report had *arrived* for 3.5 s. On a clogged link reports keep arriving, each seconds old, and tell of a node that was still well.
+
+**Fix.** A report's age counts from when it was asked for. `OneNodeSlowTest.aNodeWhoseReportsTrickleInLosesItsWorkWithinFiveSeconds` fails without that.
