@@ -12,7 +12,8 @@ Each took 2.4 to 5.4 s on cores of its own, and nothing was published meanwhile.
 24 million, however many cores the node has. `Splits` divides only the epoch that failed, what was published is replayed whole, and no migration works
 inside a split. The number of generations is two, or three if a migration alters the store, but each is short.
 
-**Tests.** `NodeLimitTest.aKeyWithTooManyPairsIsStoppedBeforeTheyAreMade` and the case after it, and `OverrunTest.theWritesBeforeAFailedEpochAreReplayedTogether`.
+**Tests.** `NodeLimitTest.aKeyWithTooManyPairsIsStoppedBeforeTheyAreMade` and the case after it, and `SplitsTest`.
+With the same seed, the longest lag in `heavy` fell from 13.3 s to 3.9 s, and every promise held. Both were single runs on five cores of a busy machine.
 
 **Cost.** The partners of a key with 32 or more changes are gone through once more. On a large node, a write with over 24 million pairs of one key now
 sets its view aside, where it held up all views until it was done.

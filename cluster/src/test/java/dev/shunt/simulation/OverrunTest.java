@@ -7,7 +7,6 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
-import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -189,43 +188,6 @@ class OverrunTest {
         world.runFor(Duration.ofSeconds(30));
 
         assertThat(unpublishedAtBegin).containsExactly(0L);
-    }
-
-    /** Each failed epoch, and each epoch of its replay, holds up all other views. */
-    @Test
-    void theWritesBeforeAFailedEpochAreReplayedTogether() {
-        start(Setup.steady());
-        stopTraffic();
-        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
-        var unsaved = new AtomicInteger();
-        while (unsaved.get() < 12) {
-            rehearsal.await(cluster.operator.writeSome(cluster.rows));
-            unsaved.set((int) (cluster.state().published().point().position()
-                    - cluster.state().checkpoint().point().position()));
-        }
-        world.runUntil(
-                "their publication",
-                Calm.PATIENCE,
-                () -> cluster.state()
-                        .published()
-                        .point()
-                        .covers(cluster.log.witness().committed()));
-        int heavy = storeOf("by_customer");
-        var armed = new AtomicBoolean(true);
-        overwhelm(space -> space == heavy && armed.getAndSet(false));
-        long generation = cluster.state().generation().number();
-        CommitPoint before = cluster.log.witness().committed();
-
-        for (int id = 1_000; id < 1_004; id++) {
-            var _ = rehearsal.write(List.of(new Put("orders", id, List.of(1, 90, 2), 1)));
-        }
-
-        world.runUntil(
-                "the replay",
-                Calm.PATIENCE,
-                () -> cluster.state().published().epoch().generation() > generation);
-        assertThat(cluster.state().published().point().covers(before)).isTrue();
-        assertThat(cluster.state().published().epoch().number()).isLessThanOrEqualTo(2);
     }
 
     /** The simulated nodes count no bytes, so only what they leave behind can end this. */
