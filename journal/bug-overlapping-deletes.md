@@ -16,7 +16,7 @@ that had reserved its place counted rows that others deleted while it read.
   Counts beyond 4 MiB go to disk, and depend on their whole table, which is locked for the second try.
 - *A key without a row is not written*, as in PostgreSQL, so nothing depends on it. The connection's next read waits for the point of the lookup.
 - *The coordinator keeps locks* (`LockTable`), in memory only. A `DELETE` by key takes them before it counts, and any other deletion while it commits. So the
-  second waits for the first, and then counts none.
+  second waits for the first, and then counts none. One whose lookup took so long that it may have lost its locks takes them again, and counts again.
 - *A purge that has reserved its place* holds up no `DELETE` while it reads. Its client has heard nothing yet, so after the commit it leaves out what others
   deleted meanwhile (`ReservedDeletions`).
 

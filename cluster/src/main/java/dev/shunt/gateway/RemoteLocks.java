@@ -8,6 +8,7 @@ import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,9 @@ import java.util.stream.LongStream;
 final class RemoteLocks {
     /** Of one transaction. Any more are lost with the coordinator. */
     private static final int MOST_REMEMBERED = 1 << 16;
+
+    /** A little less than the coordinator makes others wait. */
+    private static final Duration SAFE_FOR = Duration.ofSeconds(4);
 
     private final CoordinatorLink coordinator;
     private final Set<Held> open = ConcurrentHashMap.newKeySet();
@@ -53,6 +57,7 @@ final class RemoteLocks {
         private final boolean supported;
         private final LongOpenHashSet hashes = new LongOpenHashSet(0);
         private final KeyBounds.Builder bounds = new KeyBounds.Builder();
+        private long grantedAt;
 
         Held(WritePart.Id holder, boolean supported) {
             this.holder = holder;
@@ -67,6 +72,16 @@ final class RemoteLocks {
         @Override
         public void lock(StoreId table, List<byte[]> keys) {
             lock(written(table, keys));
+            grantedAt = System.nanoTime();
+        }
+
+        @Override
+        public boolean renew(StoreId table, List<byte[]> keys) {
+            boolean due = supported && System.nanoTime() - grantedAt > SAFE_FOR.toNanos();
+            if (due) {
+                lock(table, keys);
+            }
+            return due;
         }
 
         @Override

@@ -13,6 +13,9 @@ public interface RowLocks extends AutoCloseable {
     /** Waits for whoever holds one of these, but only for a few seconds. */
     void lock(StoreId table, List<byte[]> keys);
 
+    /** Locks them again if so long has passed since that another may have taken them, and says whether it had to. */
+    boolean renew(StoreId table, List<byte[]> keys);
+
     void lockTable(StoreId table);
 
     void unlock(StoreId table, List<byte[]> keys);

@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -75,6 +76,7 @@ public final class FakeDatabase implements Database {
     private Write lastWrite;
     private Runnable beforeCommit = () -> {};
     private Runnable beforeLookup = () -> {};
+    private volatile BooleanSupplier renewal = () -> false;
 
     public FakeDatabase(String tables) {
         define(tables);
@@ -114,6 +116,14 @@ public final class FakeDatabase implements Database {
 
     public synchronized void beforeLookup(Runnable action) {
         beforeLookup = action;
+    }
+
+    /** From now on locks must be renewed after each lookup, and this happens while that waits. */
+    public void beforeRenewal(Runnable action) {
+        renewal = () -> {
+            action.run();
+            return true;
+        };
     }
 
     public synchronized Write lastWrite() {
@@ -186,6 +196,11 @@ public final class FakeDatabase implements Database {
 
             @Override
             public void lock(StoreId table, List<byte[]> keys) {}
+
+            @Override
+            public boolean renew(StoreId table, List<byte[]> keys) {
+                return renewal.getAsBoolean();
+            }
 
             @Override
             public void lockTable(StoreId table) {}

@@ -61,6 +61,18 @@ class OverlappingDeletesTest {
     }
 
     @Test
+    void oneThatLostItsLockDuringALongLookupWaitsAndCountsAgain() throws SQLException {
+        execute(one, "DELETE FROM item WHERE id = 2");
+        Write rival = rig.database().lastWrite();
+        execute(one, "INSERT INTO item (id) VALUES (2)");
+        rig.database().beforeRenewal(() -> commitAgain(rival));
+
+        execute(one, "BEGIN");
+        assertThat(delete(one, "2")).isZero();
+        execute(one, "COMMIT");
+    }
+
+    @Test
     void aRowThatItDidNotCountStays() throws SQLException {
         execute(one, "BEGIN");
         assertThat(delete(one, "1, 5")).isOne();

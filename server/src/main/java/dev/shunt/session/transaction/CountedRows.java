@@ -66,7 +66,10 @@ final class CountedRows {
         try {
             FoundKeys found = cancellation.interruptibly(() -> {
                 locks.orElseThrow().lock(table.id(), keys);
-                return database.findKeys(table, keys);
+                FoundKeys first = database.findKeys(table, keys);
+                // That can take long, as behind a large load. The client has heard nothing yet, so it can take its turn
+                // again.
+                return locks.orElseThrow().renew(table.id(), keys) ? database.findKeys(table, keys) : first;
             });
             unwanted = IntStream.range(0, keys.size())
                     .filter(i -> !found.present()[i])
