@@ -12,3 +12,5 @@
 **Test.** `FailedDiskTest`, `LocalHardwareTest`.
 
 **Cost.** After a save that failed only once, leaders are spread again 5 s later than before.
+
+`status` at first did not name the node that was being avoided. It now shows it as slow in its disk (`FailedDiskTest`).

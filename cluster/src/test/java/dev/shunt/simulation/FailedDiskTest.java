@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class FailedDiskTest {
@@ -26,6 +27,10 @@ class FailedDiskTest {
                 Calm.PATIENCE,
                 () -> !cluster.state().generation().leaders().contains(failed));
         assertThat(rehearsal.await(cluster.operator.status()).healthy()).isFalse();
+        assertThat(rehearsal.await(cluster.operator.status()).nodes())
+                .filteredOn(node -> node.slow().equals(Optional.of("disk")))
+                .singleElement()
+                .matches(node -> node.node() == failed.number());
 
         cluster.disk(failed).setFailsSaves(false);
         rehearsal.finish();

@@ -169,6 +169,7 @@ final class StatusReporter {
                 assigned.size(),
                 Math.max(behind, roster.lacksFiles(node) ? 1 : 0),
                 roster.slowIn(node)
+                        .or(() -> Optional.of(Resource.DISK).filter(_ -> generations.avoidsDiskOf(node)))
                         .filter(_ -> roster.reports().containsKey(node))
                         .map(Resource::toString));
     }

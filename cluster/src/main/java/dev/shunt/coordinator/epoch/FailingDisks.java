@@ -44,8 +44,12 @@ final class FailingDisks {
         LOG.warn("{} could not open or save its shards, and is given none to lead for {} s", node, time.toSeconds());
     }
 
+    boolean isAvoided(NodeId node) {
+        return !timeLeft(node).isZero();
+    }
+
     boolean isEmpty() {
-        return avoided.keySet().stream().allMatch(node -> timeLeft(node).isZero());
+        return avoided.keySet().stream().noneMatch(this::isAvoided);
     }
 
     /** Those that are not avoided, or else those whose time is up first. */

@@ -68,6 +68,11 @@ public final class Generations {
         return running.map(EpochDriver::servesFrom).orElse(CommitPoint.START);
     }
 
+    /** Whether the node leads nothing for now, as it could not open or save its shards. */
+    public boolean avoidsDiskOf(NodeId node) {
+        return disks.isAvoided(node);
+    }
+
     public boolean isBalanced() {
         return running.isPresent()
                 && disks.isEmpty()
