@@ -27,7 +27,10 @@ row's key. `WHERE opened > current_date` did not keep rows from `ON o.id = e.ref
 - `TimeGuards` repeats a condition on the time below the joins whose keys can fail.
 
 **Left.** A guard that changes every second is [given up](bug-views-of-the-time-refused.md), as following it would look at every row each second.
-So is a fifth guard in one `SELECT` that is itself a subquery's value, since each doubles the plan.
+So is a fifth guard in one `SELECT` that is itself a subquery's value, and one whose outer rows take over 200 operators to write out.
+
+**Wrong guess.** We took a guard's second reading of the outer rows to be cheap. Those hold the earlier subqueries, so 14 in one `WHERE` made a view too large to
+load. Hence those bounds, and a view that is too large only with its guards is bound without them.
 
 **Tests.** `FailingRowsTest`, and the lines on failing subqueries in the engine's `queries.sql`.
 

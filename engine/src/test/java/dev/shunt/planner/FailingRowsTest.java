@@ -12,10 +12,14 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -185,11 +189,39 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
         }
     }
 
+    /** A guard reads the outer rows a second time, which must not compound until a view that is live is too large. */
+    @ParameterizedTest
+    @CsvSource({"14, 1", "4, 64"})
+    void guardsDoNotMakeAViewTooLarge(int subqueries, int readers) {
+        String conditions = IntStream.range(0, subqueries)
+                .mapToObj("(SELECT sum(code::int + %d) FROM orders WHERE customer = c.id) > 0"::formatted)
+                .collect(Collectors.joining(" AND "));
+        String query = "WITH w AS (SELECT id FROM customers c WHERE %s) %s"
+                .formatted(
+                        conditions, String.join(" UNION ALL ", Collections.nCopies(readers * 3, "SELECT id FROM w")));
+
+        assertThat(new Planner().read(graph(query)).views()).hasSize(1);
+    }
+
     @Test
-    @ExpectedToFail("S7: a condition that changes every second does not guard a join's key or a subquery")
-    void anAgeGuardsTheKeyOfALeftJoin() throws SQLException {
+    @ExpectedToFail(
+            value = "S10: the last subqueries of a long chain are not guarded",
+            withExceptions = SqlException.class)
+    void theLastOfManySubqueriesFailsNothing() throws SQLException {
+        String others = IntStream.range(0, 7)
+                .mapToObj("(SELECT sum(code::int + %d) FROM orders WHERE customer = o.customer) > 0 AND "::formatted)
+                .collect(Collectors.joining());
+        rowsThatAreLeftOutFailNothing("SELECT id FROM orders o WHERE " + others
+                + "(SELECT sum(ref::int) FROM events WHERE id = o.customer) > 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: a condition that changes every second does not guard a subquery",
+            withExceptions = SqlException.class)
+    void anAgeGuardsASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
-                "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE now() - opened < INTERVAL '1 hour'");
+                "SELECT id, CASE WHEN now() - opened < INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events");
     }
 
     @Test

@@ -85,14 +85,25 @@ public final class GraphReader {
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 
+    /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
+    private ViewDefinition withinLimits(Definition.View view, Schema schema, Zone zone) {
+        try {
+            return new DefinitionBinder(schema, zone).view(view, subqueries);
+        } catch (SourceError error) {
+            if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries != Subqueries.GUARDED) {
+                throw error;
+            }
+            return new DefinitionBinder(schema, zone).view(view, Subqueries.UNGUARDED);
+        }
+    }
+
     /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */
     private Optional<ViewDefinition> bind(
             Declaration declaration, Definition.View view, ViewContext context, Schema schema, GraphErrors errors) {
         Optional<ViewDefinition> bound = context.inputFields.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
-                        .or(() -> errors.attempt(
-                                declaration, () -> new DefinitionBinder(schema, context.zone).view(view, subqueries)));
+                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, schema, context.zone)));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /** Stacks the operators of one {@link SelectScope}. Every expression passed in is over that block's columns. */
 public final class Pipeline {
-    /** A subquery that is guarded by another's value reads the rows twice, so each one doubles the plan. */
+    /** A subquery that is guarded by another's value repeats that one's guard, so each multiplies the size of the next. */
     private static final int MOST_CHAINED_GUARDS = 4;
 
     /** A subquery's value, in the rows that pass some conditions. */

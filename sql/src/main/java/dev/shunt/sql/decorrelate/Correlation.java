@@ -25,6 +25,9 @@ record Correlation(
         Relation enclosing,
         boolean guardsSubqueries,
         boolean guardsFailures) {
+    /** A guard reads the enclosing rows again, with their own subqueries. Unbounded, each would double the plan. */
+    private static final int MOST_REPEATED_OPERATORS = 200;
+
     static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
@@ -36,8 +39,20 @@ record Correlation(
     /** For a value that only the enclosing rows which pass a condition use. */
     Correlation ofValue(Expression needed, RelationBuilder rows) {
         Relation asking = rows.enoughFor(Lists.concatenate(values, List.of(needed)));
+        if (roomAfter(asking, MOST_REPEATED_OPERATORS) < 0) {
+            return this;
+        }
         return new Correlation(
                 references, values, Relations.filter(asking, List.of(needed)), guardsSubqueries, guardsSubqueries);
+    }
+
+    /** Negative if the relation, written out, has more operators than there is room for. */
+    private static int roomAfter(Relation relation, int room) {
+        int left = room - 1;
+        for (Relation input : relation.inputs()) {
+            left = left < 0 ? left : roomAfter(input, left);
+        }
+        return left;
     }
 
     boolean isUsedBy(Relation relation) {
