@@ -387,7 +387,7 @@ Reads waited for it until then, and were fresh within a second after.
 
 ## 2027-01-05: the promises that had no check, at 0caf2410
 
-Ten new scenarios were each run once, with `--seed 7352`, by someone who wrote none of the code. **Two ran at a time on the same four cores**, which is
+Ten new scenarios were each run once, and `vouch` again after a correction, with `--seed 7352`, by someone who wrote none of the code. **Two ran at a time on the same four cores**, which is
 under half of what the others get, and other work took the machine's load to 94. So their times say little, and the bounds must be judged again on an idle machine.
 
 **There was no wrong row, no lost write, no node that exited without cause, and nothing was allowed without its role.**
@@ -402,6 +402,9 @@ under half of what the others get, and other work took the machine's load to 94.
 | `access` | 2,157 | 0 | 10.2, 7.0 | P10 broken (ag). P60 to P65 held, over 2,091 requests that were allowed and 2,876 that were refused |
 | `restores` | 1,637 | 7 | 9.7, 15.7 | P3 broken (ag), and P4, P15 and P35 by a mistake of the judge (ah). P56 held |
 | `vouch` | 2,093 | 11 | 11.5, 11.3 | P3 and P10 broken (ag), and P51 by a mistake of the scenario (ai) |
+| `vouch`, as mended | 1,734 | 18 | 9.8, 6.2 | Held. For its second half it had the four cores to itself |
+| `damage` | 2,130 | 11 | 13.0, 8.6 | P10 broken (ag). P13 held, with 47 flipped bits |
+| `replaced` | 3,090 | 0 | 6.6, 5.4 | P3 broken: the long load's views were stale for 206 s, as in (ac). All three disks went during it, and nothing was lost |
 
 **(ae) The upgrade stopped a right view, and rolled its migration back.** The first coordinator of the new release set aside a view of whole numbers, with a join on
 a formula and a left join, as "computed by another release". It could not be read for 14 s, and its admitted patch exited with 4. No flag allowed a stop. Most likely the new
@@ -419,5 +422,7 @@ a floor only for those. The same record, judged again, breaks only P3.
 
 **(ai) The scenario expected `vouch` to help when one of two voters is lost.** It is refused, as [documented](../docs/outages.md), and nothing was lost. That turn now expects the refusal, and that an
 empty folder for the lost node brings the cluster back.
+
+Neither (ah) nor (ai) has been reviewed by anyone else. In `replaced` all nodes are excused, so the 89 s that its short `COPY` took were not judged.
 
 Doctored copies of the records of `kafka` and `access`, with a record twice, a read that goes back, and refusals turned into answers, were each blamed on the right promise. `self_check` does not have these.
