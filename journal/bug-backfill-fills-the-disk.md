@@ -9,7 +9,16 @@ and so on without end. Once backfills [saved their ranges](bug-backfill-starts-a
 
 **Test.** `KnownBudgetBugsTest.aChangeThatCannotFitTheDiskIsRefused`.
 
-**Cost.** A migration reserves two and a half times as much disk against writers. One whose rows compress well may be refused on a nearly full disk where it would have fitted.
+## The count was too low
+Measured on the disk itself, the same change took 2,073 MB at its peak, where 561 MB were expected and the bound was 1,404 MB. Rows are spilled twice, uncompressed, and
+are then saved twice. The count had half of each, and took every row to shrink to three fifths, which a long text does not.
+
+**Fix.** `Footprint.peakBytes` has all four copies. `PackedSize` counts long texts whole unless they repeat, tries how well they compress, and counts integers by their range.
+
+**Test.** `KnownBudgetBugsTest.thePeakHasWhatIsSpilledAndWhatIsSaved`.
+
+**Cost.** More is refused on a tight disk. Integers in sequence still take several times less than is counted. The spill is judged but not reserved against writers, as
+no checkpoint tells how much of it has been used.
 
 ## If the disk fills all the same
 An estimate can be wrong, and somebody else can take the room. Such a backfill was retried without end, and each try stopped every view.

@@ -185,7 +185,8 @@ public final class CostModel {
                 upkeep - freed,
                 leastUpkeep,
                 leastLoadAfter(leastUpkeep),
-                (long) footprint.diskBytes(0),
+                (long) footprint.peakBytes(),
+                (long) footprint.spillBytes(),
                 wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
     }
 

@@ -12,10 +12,13 @@ import java.util.List;
 record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     /** A compaction holds its files twice for a while. */
     private static final double COPIES = 2;
-    /** The count is of entries before compression, so it leaves room for most errors of a sample, and this for the rest. */
+    /** The count is mostly of entries before compression, so it leaves room for most errors of a sample, and this for the rest. */
     static final double LEAST_DISK_DOUBT = 1.25 * COPIES;
     /** The plan in the log and its snapshots, and the few rows that no sample shows. */
     private static final long FIXED_BYTES = 1 << 20;
+
+    /** The node that sorts rows spills them as they come and again in sorted runs, to a file that never shrinks. */
+    private static final double TIMES_SPILLED = 2;
 
     /** A migration's first checkpoint also holds what was written to its stores for up to this long before it began. */
     private static final double SECONDS_SINCE_A_CHECKPOINT = 5;
@@ -50,13 +53,31 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
         return count.total(work -> diskBytes(work, seconds));
     }
 
+    /** What is only on the way is gone before a compaction copies the rest, so it needs no allowance for that. */
     double diskBytes(WorkCount.StoreWork work, double seconds) {
-        double even = evenShare();
-        double hot = (work.skew - 1) / shards;
-        // What is sorted may be spilled, on the one node that sorts it. Until it is attached, each replica keeps it
-        // too.
-        return work.bytesWrittenIn(seconds) * Math.min(1, even + hot)
-                + work.shuffledBytes * (Math.min(1, 1.0 / nodes + hot) + Math.min(1, even + hot)) / COPIES;
+        return work.bytesWrittenIn(seconds) * replicatedShare(work) + bytesOnTheWay(work) / COPIES;
+    }
+
+    /** The most that is expected at any one time. */
+    double peakBytes() {
+        return count.total(work -> work.bytesWrittenIn(0) * replicatedShare(work) + bytesOnTheWay(work));
+    }
+
+    double spillBytes() {
+        return count.total(this::spillBytes);
+    }
+
+    /** Each replica keeps the saved ranges until their segment is attached. */
+    private double bytesOnTheWay(WorkCount.StoreWork work) {
+        return spillBytes(work) + work.rangeBytes * replicatedShare(work);
+    }
+
+    private double spillBytes(WorkCount.StoreWork work) {
+        return TIMES_SPILLED * work.shuffledBytes * Math.min(1, 1.0 / nodes + (work.skew - 1) / shards);
+    }
+
+    private double replicatedShare(WorkCount.StoreWork work) {
+        return Math.min(1, evenShare() + (work.skew - 1) / shards);
     }
 
     long diskBound(double seconds, double doubt) {
@@ -78,7 +99,8 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
 
     /** What is being built or is unsaved, and the new state that the caches may keep afterwards. */
     double memoryBound(double seconds, double workSeconds) {
-        return count.total(work -> memoryBound(work, seconds, workSeconds)) + Math.min(CACHE_BYTES, diskBytes(seconds));
+        return count.total(work -> memoryBound(work, seconds, workSeconds))
+                + Math.min(CACHE_BYTES, Math.max(peakBytes(), diskBytes(seconds)));
     }
 
     double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {

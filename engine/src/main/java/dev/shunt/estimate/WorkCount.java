@@ -9,6 +9,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
 import java.util.ArrayList;
@@ -28,8 +29,6 @@ import java.util.function.ToDoubleFunction;
 final class WorkCount {
     /** A change retracts one row and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
-    /** The part of its encoded size that a row takes in a block, at the most. */
-    private static final double PACKING = 0.6;
 
     /** A smaller store may owe its entries to the writes that are yet to come. */
     private static final double LEAST_ENTRIES = 10_000;
@@ -86,6 +85,10 @@ final class WorkCount {
         double packedBytes;
 
         double shuffledBytes;
+
+        /** The same rows, as the saved ranges hold them. */
+        double rangeBytes;
+
         double upkeepSteps;
         double leastUpkeepSteps;
         double changesPerSecond;
@@ -303,10 +306,11 @@ final class WorkCount {
         }
         work.rowsWritten += written.rows();
         work.migrated = combined(edge, work.migrated, written.times(edge.sharers));
-        double rowBytes = PACKING * contents.givenBy(edge.input).rowBytes();
+        PackedSize rowBytes = PackedSize.of(contents.givenBy(edge.input));
         work.rowsPacked += rows * edge.writes.packed();
-        work.packedBytes += rows * edge.writes.packed() * rowBytes;
-        work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes;
+        work.packedBytes += rows * edge.writes.packed() * rowBytes.saved();
+        work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes.spilled();
+        work.rangeBytes += rows * edge.writes.shuffled() * rowBytes.saved();
 
         ChangedRows arriving = changes(edge, this::traffic);
         work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);

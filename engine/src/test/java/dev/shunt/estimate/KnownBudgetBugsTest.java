@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -48,6 +49,26 @@ class KnownBudgetBugsTest {
         assertThat(Judge.objections(rig.forecastEnlarged(plan, times), Budget.UNLIMITED, leastBytes - 1))
                 .as("objections to a disk of under %,d bytes", leastBytes)
                 .isNotEmpty();
+    }
+
+    /** A backfill spills its rows twice, as they are. It saves them twice too, in ranges and in a segment, but compressed. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "md5(id || 'a') || md5(id || 'b') || md5(id || 'c') || md5(id || 'd') || md5(id || 'e'); 3.8; 4.5",
+                "repeat('abcd', 39) || id; 1.9; 2.6",
+                "repeat(depot % 2 || 'bcd', 40); 0; 0.5"
+            })
+    void thePeakHasWhatIsSpilledAndWhatIsSaved(String label, double leastCopies, double mostCopies) {
+        loadScans();
+        int times = 1_000;
+        Plan plan = rig.plan(with("SELECT %s AS label, -id AS id, sum(kg) FROM scans GROUP BY 1, 2".formatted(label)));
+        Forecast forecast = rig.forecastEnlarged(plan, times);
+        // Each of three nodes saves all the rows, and sorts a third of them.
+        double onOneNode = forecast.peakBytes() + 2.0 * forecast.spillBytes();
+
+        assertThat(onOneNode / (160.0 * ROWS * times)).isBetween(leastCopies, mostCopies);
     }
 
     /** A fractional power of a NUMERIC takes tens of microseconds, and a sum takes nanoseconds. */

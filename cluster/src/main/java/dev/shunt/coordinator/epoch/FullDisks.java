@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.change.Units;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.engine.build.DiskSpillFile;
@@ -69,8 +68,8 @@ final class FullDisks {
     private void rollBack(RunningMigration current, NodeId node) {
         long id = current.migration().id();
         String reason =
-                "the disk of %s is too full for it, though it was expected to fit in %s. Free some disk, and apply it again"
-                        .formatted(node, Units.size(current.migration().reservedDiskBytes()));
+                "the disk of %s is too full for it, though it was expected to fit. Free some disk, and apply it again"
+                        .formatted(node);
         LOG.warn("migration {} is rolled back, because {}", id, reason);
         rollingBack = true;
         term.afterwards(term.append(new Step.RollBack(id, reason, term.loop().wallMillis())), () -> {
