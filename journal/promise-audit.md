@@ -426,3 +426,6 @@ empty folder for the lost node brings the cluster back.
 Neither (ah) nor (ai) has been reviewed by anyone else. In `replaced` all nodes are excused, so the 89 s that its short `COPY` took were not judged.
 
 Doctored copies of the records of `kafka` and `access`, with a record twice, a read that goes back, and refusals turned into answers, were each blamed on the right promise. `self_check` does not have these.
+
+`self_check` was run last, against 0caf2410, to try the changed judge. It caught all 24 doctored records. A view lacked a write for 11.5 s beside its `COPY`, as in (ac).
+P44 was broken too, since from 61f603f1 on the judge no longer lets the views of a load say that they are catching up, and that build's still do.
