@@ -126,7 +126,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 if (each.getValue().needsSalvage()) {
                     salvage.run(each.getKey(), each.getValue(), nodes);
                 }
-            } catch (IOException | ExecutionException | StorageException e) {
+            } catch (IOException | ExecutionException | RuntimeException e) {
                 LOG.error("The damaged replicas of {} cannot be put together: {}", each.getKey(), e.toString());
             }
         }
