@@ -17,8 +17,7 @@ that had reserved its place counted rows that others deleted while it read.
 - *A key without a row is not written*, as in PostgreSQL, so nothing depends on it. The connection's next read waits for the point of the lookup.
 - *The coordinator keeps locks* (`LockTable`), in memory only. A `DELETE` by key takes them before it counts, and any other deletion while it commits. So the
   second waits for the first, and then counts none. One whose lookup took so long that it may have lost its locks takes them again, and counts again.
-- *A purge that has reserved its place* holds up no `DELETE` while it reads. Its client has heard nothing yet, so after the commit it leaves out what others
-  deleted meanwhile (`ReservedDeletions`).
+- *A purge that has reserved its place* [locks all within its bounds](bug-writes-behind-a-load.md) while it reads, so a `DELETE` there counts after it.
 
 A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
 
@@ -35,7 +34,5 @@ hold, up to 65,000 keys of each transaction. A node that is out of touch for lon
 **Cost.**
 - A `DELETE` by key takes one more round to the coordinator, without the log. Any deletion can wait up to 7 s for another's open transaction, and half a second after an election.
 - Each deletion adds 8 bytes to the log, and the ledger keeps the last million.
-- A purge commits and says `40003` if it cannot learn what others deleted while it read: after 65,000 deleting transactions or a million keys, some of them within its
-  bounds, or after one load with over 100,000 deletions there.
-- `lock`, `unlock`, `deleted`, `Recount` and the deletions in a commit and in the ledger are new at feature level 2. At level 1 counts are exact too, but nothing is
+- `lock`, `unlock`, `Recount` and the deletions in a commit and in the ledger are new at feature level 2. At level 1 counts are exact too, but nothing is
   locked, and any write of a counted key asks for a recount, so a key that is written all the time can fail a blind transaction.

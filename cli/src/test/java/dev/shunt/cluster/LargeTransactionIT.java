@@ -3,6 +3,8 @@ package dev.shunt.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
@@ -154,6 +156,10 @@ class LargeTransactionIT {
             });
             awaitMidLoad(slow, copy);
             slow.apply(SLOW_GRAPH + "CREATE MATERIALIZED VIEW all_notes AS SELECT id FROM notes;");
+            statement.execute("INSERT INTO items VALUES (3, 1)");
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (3, 5)"))
+                    .as("between its keys")
+                    .isEqualTo(1);
             assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
                     .isEqualTo(1);
             copy.get();
@@ -182,6 +188,31 @@ class LargeTransactionIT {
         }
     }
 
+    @Test
+    void aViewFailsOnAnothersRowAtOnceAndOnALargeCopysOnlyAfterIt(@TempDir Path ownFolder) throws Exception {
+        try (LocalCluster slow = moveToASlowCluster(ownFolder);
+                var threads = Executors.newSingleThreadExecutor()) {
+            Postgres.execute(other, "DELETE FROM items WHERE id = 0");
+            slow.apply(SLOW_GRAPH + "CREATE MATERIALIZED VIEW inverse AS SELECT sum(1 / (id * n)) AS n FROM items;");
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, 5 * ROWS);
+                return null;
+            });
+            awaitMidLoad(slow, copy);
+
+            assertThat(Postgres.query(other, "TABLE inverse")).containsExactly(List.of("0"));
+            Postgres.execute(other, "INSERT INTO items VALUES (1, 0)");
+            assertThatThrownBy(() -> Postgres.query(other, "TABLE inverse"))
+                    .hasFieldOrPropertyWithValue("SQLState", "22012");
+            Postgres.execute(other, "INSERT INTO items VALUES (1, 1)");
+            assertThat(Postgres.query(other, "TABLE inverse")).containsExactly(List.of("1"));
+
+            copy.get();
+            assertThatThrownBy(() -> Postgres.query(other, "TABLE inverse"))
+                    .hasFieldOrPropertyWithValue("SQLState", "22012");
+        }
+    }
+
     private LocalCluster moveToASlowCluster(Path ownFolder) throws Exception {
         var slow = LocalCluster.start(ownFolder, 1, "--memory", "1g", "--shards", "1");
         try {
@@ -196,8 +227,10 @@ class LargeTransactionIT {
     }
 
     private static void awaitMidLoad(LocalCluster slow, Future<?> copy) {
-        while (slow.status().largeTransaction().isEmpty()) {
-            assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
+        try (var admin = new AdminClient(ClusterUrl.parse(slow.url()))) {
+            while (admin.status().largeTransaction().isEmpty()) {
+                assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
+            }
         }
     }
 

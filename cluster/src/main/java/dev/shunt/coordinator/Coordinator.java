@@ -128,13 +128,6 @@ final class Coordinator {
         return locks;
     }
 
-    CompletableFuture<ToCoordinator.Deleted> deleted(ToCoordinator.FindDeleted request) {
-        if (!term.ledger().committed().covers(request.before())) {
-            throw LeaderTerm.notCoordinator();
-        }
-        return CompletableFuture.completedFuture(term.ledger().deleted(request));
-    }
-
     CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
         loads.expectReadingWrites();
         return writes.recentWrites(request);
@@ -145,6 +138,9 @@ final class Coordinator {
     }
 
     CompletableFuture<Boolean> isLoading(CommitPoint point) {
+        if (!term.ledger().committed().covers(point)) {
+            throw LeaderTerm.notCoordinator();
+        }
         return CompletableFuture.completedFuture(term.ledger().isUnpublishedLargeLoad(point));
     }
 

@@ -65,9 +65,6 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.UNLOCK,
                 (_, request) -> loop.submit(() -> current().locks().unlock(request)));
         transport.serve(
-                ToCoordinator.DELETED,
-                (_, request) -> loop.submit(() -> current().deleted(request)));
-        transport.serve(
                 ToCoordinator.RESERVE,
                 (_, request) -> loop.submit(() -> current().reserve(request)));
         transport.serve(

@@ -1,6 +1,5 @@
 package dev.shunt.gateway;
 
-import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
@@ -132,8 +131,6 @@ final class Loads {
         private Optional<ConflictWatch> watch = Optional.empty();
 
         private final Deletions.Builder deletions = new Deletions.Builder();
-        private Optional<ReservedDeletions> reservedDeletions = Optional.empty();
-        private Optional<Overtaken> overtaken = Optional.of(Overtaken.NONE);
 
         private long chargedBytes;
 
@@ -154,7 +151,6 @@ final class Loads {
             }
             upload.add(change);
             deletions.add(change);
-            reservedDeletions.ifPresent(own -> own.add(change));
             if (upload.isSliceFull()) {
                 await(sending);
                 sending = upload.sendSlice();
@@ -189,25 +185,8 @@ final class Loads {
             LoadManifest manifest = finish();
             var write = new Write(tables, List.of(), List.of(), sourceOffset);
             return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
-                    .map(reads -> writes.send(
-                            write,
-                            reads,
-                            deleted,
-                            Optional.of(manifest),
-                            reserved,
-                            point -> findOvertaken(point, deleted.keys().bounds())))
+                    .map(reads -> writes.send(write, reads, deleted, Optional.of(manifest), reserved))
                     .orElseGet(Outcome.Conflict::new);
-        }
-
-        private void findOvertaken(CommitPoint commit, List<KeyBounds> deleted) {
-            if (reservedDeletions.isPresent() && !deleted.isEmpty()) {
-                overtaken = reservedDeletions.get().overtakenBefore(commit, deleted);
-            }
-        }
-
-        @Override
-        public Optional<Overtaken> overtaken() {
-            return overtaken;
         }
 
         @Override
@@ -218,12 +197,7 @@ final class Loads {
                     .toList();
             OpenLoad next = open(rerunMemory, true);
             try {
-                boolean countsAreChecked = writes.tellsOfDeletions();
-                Snapshot place = reserve(new ToCoordinator.Reserve(next.upload.number(), bounds));
-                if (countsAreChecked) {
-                    next.reservedDeletions = Optional.of(new ReservedDeletions(coordinator, scratch, place.point()));
-                }
-                return new Rerun(next, place);
+                return new Rerun(next, reserve(new ToCoordinator.Reserve(next.upload.number(), bounds)));
             } catch (RuntimeException e) {
                 next.close();
                 throw e;
@@ -235,8 +209,6 @@ final class Loads {
             open.remove(upload.number());
             watch.ifPresent(ConflictWatch::close);
             watch = Optional.empty();
-            reservedDeletions.ifPresent(ReservedDeletions::close);
-            reservedDeletions = Optional.empty();
             memory.accept(-chargedBytes);
             chargedBytes = 0;
         }

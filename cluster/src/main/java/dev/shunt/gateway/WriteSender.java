@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
@@ -61,7 +60,7 @@ final class WriteSender {
         write.reads().forEach(reads::add);
         var deletions = new Deletions.Builder();
         write.changes().forEach(deletions::add);
-        return send(write, reads.build(), deletions.build(write.counts()), Optional.empty(), false, _ -> {});
+        return send(write, reads.build(), deletions.build(write.counts()), Optional.empty(), false);
     }
 
     /** A name for a transaction's locks, which no commit has. */
@@ -76,19 +75,9 @@ final class WriteSender {
     /**
      * @param reads stands for the write's own list of them, and {@code deletions} for its counts
      * @param reserved whether the load has reserved its place, and so is applied as a large one whatever its size
-     * @param committed is told at once, before any wait for the write to show
      */
-    Outcome send(
-            Write write,
-            KeysRead reads,
-            Deletions deletions,
-            Optional<LoadManifest> load,
-            boolean reserved,
-            Consumer<CommitPoint> committed) {
+    Outcome send(Write write, KeysRead reads, Deletions deletions, Optional<LoadManifest> load, boolean reserved) {
         Outcome outcome = decide(write, reads, deletions, load);
-        if (outcome instanceof Outcome.Committed(CommitPoint point)) {
-            committed.accept(point);
-        }
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point)
                 && (reserved

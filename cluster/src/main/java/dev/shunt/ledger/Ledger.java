@@ -277,6 +277,10 @@ public final class Ledger implements LogApplier {
 
     /** Whether the transaction that was committed at this point is a large load that cannot be read yet. */
     public synchronized boolean isUnpublishedLargeLoad(CommitPoint point) {
+        // A checkpoint may have passed its end while reads still use its twins.
+        if (twinned.all().stream().anyMatch(twins -> twins.from().position() + 1 == point.position())) {
+            return true;
+        }
         CommitPoint checkpointed = state.checkpoint().point();
         return !state.published().point().covers(point)
                 && transactions
@@ -293,12 +297,6 @@ public final class Ledger implements LogApplier {
     /** The keys written to each table after its point, up to {@link #committed}. */
     public synchronized ToCoordinator.RecentWrites writesAfter(Map<StoreId, CommitPoint> points, boolean paused) {
         return new ToCoordinator.RecentWrites(transactions.recentKeys().after(points), committed(), paused);
-    }
-
-    public synchronized ToCoordinator.Deleted deleted(ToCoordinator.FindDeleted request) {
-        return new ToCoordinator.Deleted(transactions
-                .recentDeletions()
-                .flatMap(recent -> recent.between(request.after(), request.before(), request.bounds())));
     }
 
     public synchronized KeptFiles keptFiles() {

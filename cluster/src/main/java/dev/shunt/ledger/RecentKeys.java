@@ -79,24 +79,6 @@ final class RecentKeys {
                 .toList();
     }
 
-    /** Those written between the points, perhaps with others. Empty unless all within the bounds are known by their hashes. */
-    Optional<long[]> between(CommitPoint after, CommitPoint before, List<KeyBounds> bounds) {
-        if (newest.isEmpty()) {
-            return Optional.empty();
-        }
-        List<KeysWritten> writes = bounds.stream()
-                .flatMap(keys -> after(after, keys))
-                // One that was merged may reach further back than its point.
-                .filter(write -> !write.point.covers(before) || !write.point.covers(newest.getFirst().point))
-                .map(Written::keys)
-                .toList();
-        return writes.stream().allMatch(keys -> keys.hashes().isPresent())
-                ? Optional.of(writes.stream()
-                        .flatMapToLong(keys -> Arrays.stream(keys.hashes().orElseThrow()))
-                        .toArray())
-                : Optional.empty();
-    }
-
     private Stream<Written> after(CommitPoint point, KeyBounds bounds) {
         if (!point.covers(forgottenUpTo)) {
             return Stream.of(new Written(forgottenUpTo, new KeysWritten(List.of(bounds), Optional.empty())));

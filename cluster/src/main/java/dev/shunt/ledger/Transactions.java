@@ -99,10 +99,6 @@ final class Transactions {
         return recentKeys;
     }
 
-    Optional<RecentKeys> recentDeletions() {
-        return recentDeletions;
-    }
-
     OpenLoads loads() {
         return loads;
     }

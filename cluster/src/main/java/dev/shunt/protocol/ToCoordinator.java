@@ -48,9 +48,6 @@ public interface ToCoordinator {
     @Since(2)
     Endpoint<Unlock, Void> UNLOCK = new Endpoint<>("unlock", Unlock.class, Void.class);
 
-    @Since(2)
-    Endpoint<FindDeleted, Deleted> DELETED = new Endpoint<>("deleted", FindDeleted.class, Deleted.class);
-
     /** Gives whether the load now has its place. */
     Endpoint<Reserve, Boolean> RESERVE = new Endpoint<>("reserve", Reserve.class, Boolean.class);
 
@@ -177,12 +174,6 @@ public interface ToCoordinator {
 
     /** Without {@code hashes}, all that it holds or waits for. */
     record Unlock(WritePart.Id holder, Optional<long[]> hashes) {}
-
-    /** Asks which keys within these bounds were deleted by the commits between two points. */
-    record FindDeleted(List<KeyBounds> bounds, CommitPoint after, CommitPoint before) {}
-
-    /** Perhaps with others. Empty if they are no longer known one by one. */
-    record Deleted(Optional<long[]> hashes) {}
 
     /** Puts an open load ahead of all later changes of the keys within these bounds. */
     record Reserve(long load, List<KeyBounds> bounds) {}

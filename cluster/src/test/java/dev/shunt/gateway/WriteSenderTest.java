@@ -104,8 +104,7 @@ class WriteSenderTest implements Transport {
                                 KeysRead.NONE,
                                 new Deletions.Builder().build(Counts.NONE),
                                 Optional.of(load),
-                                false,
-                                _ -> {}))
+                                false))
                 .isEqualTo(COMMITTED);
     }
 

@@ -12,7 +12,10 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.Portion;
@@ -24,12 +27,14 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -290,6 +295,36 @@ class CostlyLoadTest {
         world.runFor(Rehearsal.FRESHNESS);
 
         assertThat(write).isDone();
+    }
+
+    @Test
+    void aWriteThatOverwhelmsATwinSetsItsOriginAsideAndTheRestStaysFresh() {
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+        Map<StoreId, StoreId> twins = ledger().interim().orElseThrow().twins().orElseThrow();
+        StoreId origin = basis.catalog()
+                .relations()
+                .get("by_customer")
+                .stores()
+                .findFirst()
+                .orElseThrow();
+        world.watch(new Observer() {
+            @Override
+            public void writing(int space) {
+                if (space == twins.get(origin).number()) {
+                    EpochGuard.countEntries(1L << 40, 0);
+                }
+            }
+        });
+
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
+
+        assertThat(await(client().readLatest(true, Duration.ZERO, _ -> true)).ofTwins())
+                .isTrue();
+        assertThat(ledger().setAside().all())
+                .singleElement()
+                .matches(group -> group.stores().contains(origin));
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /** A transaction whose changes leave memory as they come. It is for one thread, and every method may block. */
 public interface Load extends AutoCloseable {
@@ -21,16 +20,6 @@ public interface Load extends AutoCloseable {
 
     /** As {@link Database#commit}. It can be repeated only if the outcome asks for a recount. */
     Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts);
-
-    /**
-     * After the commit of a {@link #rerun}, the rows that it deletes and that others deleted while it read. Those did not wait
-     * for it, and have counted them. Empty if that could not be found out.
-     */
-    Optional<Overtaken> overtaken();
-
-    record Overtaken(long rows, Predicate<RowChange> includes) {
-        public static final Overtaken NONE = new Overtaken(0, _ -> false);
-    }
 
     /**
      * Begins the transaction again after a conflict, in a way that cannot conflict: it takes its place in the order of

@@ -156,7 +156,6 @@ final class DataStatements {
             affected.reserveToSend();
             Optional<SqlException> refusal = transaction.commit();
             if (refusal.isEmpty()) {
-                affected.leaveOutOvertaken();
                 Result result = resultOf(affected);
                 return result instanceof Result.Rows rows ? rows.asCommitted() : result;
             } else if (attempt == MAX_ATTEMPTS) {

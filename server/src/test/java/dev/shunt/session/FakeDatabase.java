@@ -343,11 +343,6 @@ public final class FakeDatabase implements Database {
         }
 
         @Override
-        public Optional<Overtaken> overtaken() {
-            return Optional.of(Overtaken.NONE);
-        }
-
-        @Override
         public Rerun rerun(LongConsumer rerunMemory) {
             return new Rerun(new ListLoad(rerunMemory), flushedSnapshot());
         }

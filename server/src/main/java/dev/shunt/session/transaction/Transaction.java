@@ -50,7 +50,6 @@ public final class Transaction {
     private WriteBuffer buffer;
     private final CountedRows counted;
     private boolean lastLoadMiscounted;
-    private Optional<Load.Overtaken> lastOvertaken = Optional.of(Load.Overtaken.NONE);
 
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
@@ -342,7 +341,6 @@ public final class Transaction {
     public Optional<SqlException> commit() {
         try {
             releaseSnapshots();
-            lastOvertaken = Optional.of(Load.Overtaken.NONE);
             // Only a commit shows that a DELETE which found nothing has looked in the live table.
             if (!hasWrites() && !counted.hasLooked()) {
                 return Optional.empty();
@@ -355,7 +353,6 @@ public final class Transaction {
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     justCommitted = true;
-                    buffer.load().ifPresent(load -> lastOvertaken = load.overtaken());
                     lastCommit = point;
                     tables.values()
                             .forEach(table -> lastWrites.put(table.store().id(), point));
@@ -378,12 +375,6 @@ public final class Transaction {
     /** Whether the commit that has just been refused was a large one, of which a DELETE's count had become untrue. */
     public boolean lastLoadMiscounted() {
         return lastLoadMiscounted;
-    }
-
-    /** See {@link Load#overtaken}. It is for the commit that has just succeeded. */
-    public Load.Overtaken lastOvertaken() {
-        return lastOvertaken.orElseThrow(() -> new SqlException(
-                SqlState.OUTCOME_UNKNOWN, "it is not known how many of its rows others had deleted meanwhile"));
     }
 
     /** The client has been told of the last commit, so errors from here on are about something else. */

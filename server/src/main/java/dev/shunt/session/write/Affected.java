@@ -1,8 +1,6 @@
 package dev.shunt.session.write;
 
 import dev.shunt.algebra.Field;
-import dev.shunt.database.Load;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
@@ -11,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** The rows that one statement has written: their number, and what RETURNING makes of them. */
 public final class Affected {
@@ -22,10 +19,6 @@ public final class Affected {
     private final Optional<BoundStatement.Returning> returning;
     private final RowExpressions returned;
     private final List<byte[]> encodedRows = new ArrayList<>();
-    /** For a DELETE, that of each returned row. */
-    private final List<RowChange> deletions = new ArrayList<>();
-
-    private boolean readAndDeleted;
     private long count;
     private long widestBytes;
 
@@ -50,29 +43,6 @@ public final class Affected {
             byte[] encoded = RowCodec.encode(values);
             transaction.charge(encoded.length + ROW_OVERHEAD_BYTES);
             encodedRows.add(encoded);
-        }
-    }
-
-    void addDeleted(Object[] row, RowChange deletion) {
-        add(row);
-        readAndDeleted = true;
-        if (returning.isPresent()) {
-            transaction.charge(deletion.key().length + 2L * ROW_OVERHEAD_BYTES);
-            deletions.add(deletion);
-        }
-    }
-
-    /** After the commit of a statement on its own, forgets the rows that another deleted first. */
-    public void leaveOutOvertaken() {
-        if (readAndDeleted) {
-            Load.Overtaken overtaken = transaction.lastOvertaken();
-            count -= overtaken.rows();
-            List<byte[]> kept = IntStream.range(0, deletions.size())
-                    .filter(i -> !overtaken.includes().test(deletions.get(i)))
-                    .mapToObj(encodedRows::get)
-                    .toList();
-            encodedRows.clear();
-            encodedRows.addAll(kept);
         }
     }
 

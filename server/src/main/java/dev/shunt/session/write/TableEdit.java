@@ -74,9 +74,8 @@ final class TableEdit implements AutoCloseable {
     }
 
     void delete(Object[] row) {
-        RowChange deletion = encoder.delete(row);
-        transaction.writeIfUnchanged(deletion, snapshot.point());
-        affected.addDeleted(row, deletion);
+        transaction.writeIfUnchanged(encoder.delete(row), snapshot.point());
+        affected.add(row);
     }
 
     /** Does nothing if this statement has replaced the old row already. */
