@@ -24,14 +24,15 @@ outlive the generation.
 The other design was to attach each range as a segment, and to go on from a later snapshot. Then each change must be kept or dropped by the range
 of the source row that caused it, through joins and partial aggregates. That moves the boundary at every range, which is where rows get counted twice.
 
-**Left.** The sort at the end, and the range before it, are lost as a whole. A partition of a ranking and a scan of `FedValues` have no place to
-pause in. Resumed backfills do not share scans. If the coordinator dies, `history` misses rows that no checkpoint had counted.
+**Left.** The sort at the end, and the range before it, are lost as a whole. A join has no place to
+pause within one key, nor `FedValues` within the values that one group has in a segment. Resumed backfills do not share scans. If the coordinator dies, `history` misses rows that no checkpoint had counted.
 
 **Tests.** `KnownMigrationBugsTest.aLongScanOutlivesTheLogAndACrashCostsLittleOfIt` has its old assertion back. `ResumeTest` strikes each step of a
 range in the simulation, and so do the random storms. `ResumedBackfillTest` resumes each kind of scan over many blocks, and `ScenarioTest` each golden plan.
 
 A ranking could at first pause only where a batch happened to end with a partition, so one with partitions of 47 rows was repeated whole. A batch that
-begins within a partition now ends with it (`ResumedScanTest`). That class and `ResumeTest` show the partition, `FedValues` and `history` as expected failures.
+begins within a partition now ends with it (`ResumedScanTest`). Within a partition it pauses at a bookmark, which is an entry's key
+with its rank, and a scan of `FedValues` pauses at a group or an entry of its overflow. `ResumeTest` shows `history` as an expected failure.
 
 **A resumed backfill seemed to redo rows that it had never read.** The check of the promises saw `rows_redone` rise with no fault, by 88,940 rows
 after a step had finished (P6, P41). Progress was compared by fill, but a fill has several backfills, which share a pass at first, resume with one each,

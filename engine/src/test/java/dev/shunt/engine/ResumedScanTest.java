@@ -30,8 +30,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much of a scan a new generation repeats, by the kind of its source. */
 class ResumedScanTest {
@@ -55,13 +55,11 @@ class ResumedScanTest {
     }
 
     @Test
-    @ExpectedToFail("K14: the scan of one partition of a ranking has no place to pause in, and is repeated whole")
     void aRankingOfOnePartitionGoesOnWhereItWas() {
         assertThat(rowsReadAgain(RANKS, stored(RANKS), ROWS)).isLessThan(ROWS / 4);
     }
 
     @Test
-    @ExpectedToFail("K14: a shard's scan of the values of a MIN or MAX has no place to pause in, and is repeated whole")
     void theValuesOfAMaximumGoOnWhereTheyWere() {
         var values = new Source.FedValues(
                 MAXIMA.id(), MAXIMA.accumulators().getLast().id());
@@ -69,14 +67,45 @@ class ResumedScanTest {
         assertThat(rowsReadAgain(MAXIMA, values, 10)).isLessThan(ROWS / 4);
     }
 
-    /** The generation ends when half of the rows have been read, and every epoch up to then is in its checkpoint. */
+    /** Each row has seven copies, so the scan also pauses among ties and copies. */
+    @ParameterizedTest
+    @EnumSource(RankKind.class)
+    void ranksGoOnFromWhereTheyWere(RankKind kind) {
+        var ranks = new Store.Ranking(
+                new StoreId(3),
+                0,
+                kind,
+                List.of(new SortKey(column(0), true, false)),
+                OptionalLong.empty(),
+                List.of(new StoreInput(flow(stored(FACTS), columns(1, 1)), List.of(), OptionalInt.empty())),
+                Optional.empty());
+
+        long rows = kind == RankKind.ROW_NUMBER ? ROWS : Math.ceilDiv(ROWS, 7);
+
+        assertThat(rowsReadAgain(ranks, stored(ranks), 7, 170) + ROWS - rows).isLessThan(2 * PIECE);
+    }
+
+    @Test
+    void soDoTheValuesOfGroupsThatOverflow() {
+        var values = new Source.FedValues(
+                MAXIMA.id(), MAXIMA.accumulators().getLast().id());
+
+        assertThat(rowsReadAgain(MAXIMA, values, ROWS / 10)).isLessThan(ROWS / 4);
+    }
+
     private static long rowsReadAgain(Store live, Source source, int groupRows) {
+        return rowsReadAgain(live, source, groupRows, ROWS / 2);
+    }
+
+    /** The generation ends when so many rows have been read, and every epoch up to then is in its checkpoint. */
+    private static long rowsReadAgain(Store live, Source source, int groupRows, int readBefore) {
         try (EngineRig rig = EngineRig.inMemory(1, 1, 1)) {
             rig.fill(dataflow(FACTS, live), ROWS);
             rig.write(dataflow(FACTS, live), each(0, ROWS, id -> row(FACTS, id, id / groupRows, id)));
-            Dataflow transition = dataflow(FACTS, live, sums(4, source, column(0), column(1)));
+            int valueOrRank = live instanceof Store.Ranking ? 2 : 1;
+            Dataflow transition = dataflow(FACTS, live, sums(4, source, column(0), column(valueOrRank)));
             long read = 0;
-            while (read < ROWS / 2) {
+            while (read < readBefore) {
                 var order = new BuildOrder(rig.status(), PIECE, PIECE, Map.of());
                 read += rowsRead(rig.epoch(transition, List.of(), order.inRanges(true)));
                 rig.finishComputing();

@@ -16,6 +16,11 @@ public interface RowScan extends AutoCloseable {
 
     byte[] position();
 
+    /** Where a scan can go on from the current row, though earlier rows have its position. Null if nowhere. */
+    default byte[] bookmark() {
+        return null;
+    }
+
     Object[] row();
 
     /** How many copies of the row there are. It is positive, unless the scan says otherwise. */

@@ -14,10 +14,17 @@ final class RowBatches extends StoreScan {
     private static final long MOST_LONG_BYTES = 4 << 20;
 
     private final RowScan rows;
+    private final boolean usesBookmarks;
     private boolean hasRow;
     private byte[] lastGiven;
 
     RowBatches(RowScan rows) {
+        this(rows, false);
+    }
+
+    /** A join cannot use bookmarks, as it looks for the same position in its other side. */
+    RowBatches(RowScan rows, boolean usesBookmarks) {
+        this.usesBookmarks = usesBookmarks;
         this.rows = rows;
         hasRow = rows.next();
     }
@@ -60,10 +67,12 @@ final class RowBatches extends StoreScan {
                 : give(batchOf(gathered, new Vector.Longs(LongForm.INTEGER, weights.elements(), null)), first);
     }
 
-    /** The rows of one partition of a ranking share a position, and can only be read together. */
     @Override
     public byte[] resumesAt() {
-        return Arrays.equals(position(), lastGiven) || (hasRow && position().length == 0) ? null : position();
+        if (hasRow && Arrays.equals(position(), lastGiven)) {
+            return usesBookmarks ? rows.bookmark() : null;
+        }
+        return hasRow && position().length > 0 ? position() : null;
     }
 
     @Override

@@ -26,12 +26,15 @@ public interface SourceReader {
             case Source.Unit _ -> (_, shard, _, _) -> StoreScan.ofUnit(shard.number() == 0);
             case Source.Stored(StoreId id) -> {
                 StoreReader reader = StoreReader.of(stores.apply(id), needed);
-                yield (state, _, _, from) -> StoreScan.open(reader, state, from);
+                boolean isRanking = stores.apply(id) instanceof Store.Ranking;
+                yield (state, _, _, from) -> isRanking
+                        ? new RowBatches(reader.resume(state, from), true)
+                        : StoreScan.open(reader, state, from);
             }
             case Source.FedValues(StoreId id, int accumulator) -> {
                 var values = new FedValues((Store.Groups) stores.apply(id), accumulator);
-                yield (state, _, spaces, _) ->
-                        new RowBatches(values.scan(state, extreme -> spaces.applyAsInt(id, extreme)));
+                yield (state, _, spaces, from) ->
+                        new RowBatches(values.scan(state, extreme -> spaces.applyAsInt(id, extreme), from));
             }
             case Source.Joined joined -> {
                 List<JoinPass> passes = JoinPass.of(joined, stores);

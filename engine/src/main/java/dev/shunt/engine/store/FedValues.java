@@ -9,6 +9,7 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,9 +48,10 @@ public final class FedValues {
      * Lists the values in no order. A row may come more than once, with counts of either sign, whose sum is its own.
      *
      * @param overflowSpaces gives the space of each MINIMUM and MAXIMUM accumulator, by its id
+     * @param from a position, or empty for the start
      */
-    public RowScan scan(StateReader state, IntUnaryOperator overflowSpaces) {
-        return new Scan(state, overflowSpaces.applyAsInt(accumulatorId));
+    public RowScan scan(StateReader state, IntUnaryOperator overflowSpaces, byte[] from) {
+        return new Scan(state, overflowSpaces.applyAsInt(accumulatorId), from);
     }
 
     private Object[] row(byte[] key, Object value) {
@@ -59,23 +61,29 @@ public final class FedValues {
         return row;
     }
 
-    /** Gives each group's inline values and those left in its segment, and at the end all of the overflow. */
+    /** Gives each group's inline values and those left in its segment, and at the end all of the overflow. A position is one byte for which of the two it is in, and the key there. */
     private final class Scan implements RowScan {
+        private static final byte IN_GROUPS = 0;
+        private static final byte IN_OVERFLOW = 1;
+
         private final GroupRecord record = layout.newRecord();
         private final GroupSegments segments;
         private final StateReader.Entries groups;
         private final StateReader.Entries overflow;
         private boolean groupsEnded;
         private byte[] key;
+        private byte[] position;
         private SortedValues values = new ValueCounts(false).inOrder();
         private long takenFromSegment;
         private Object[] row;
         private long count;
 
-        Scan(StateReader state, int overflowSpace) {
+        Scan(StateReader state, int overflowSpace, byte[] from) {
+            groupsEnded = from.length > 0 && from[0] == IN_OVERFLOW;
+            byte[] firstKey = Arrays.copyOfRange(from, Math.min(1, from.length), from.length);
             segments = new GroupSegments(layout, state, true, true);
-            groups = layout.entries(state, Range.ALL, true);
-            overflow = state.scan(overflowSpace, Keys.EMPTY, Keys.EMPTY);
+            groups = layout.entries(state, groupsEnded ? Range.ALL : Range.within(Keys.EMPTY, firstKey), true);
+            overflow = state.scan(overflowSpace, Keys.EMPTY, groupsEnded ? firstKey : Keys.EMPTY);
         }
 
         @Override
@@ -96,7 +104,7 @@ public final class FedValues {
         private boolean nextGroup() {
             groupsEnded = groupsEnded || !groups.next();
             if (!groupsEnded) {
-                key = groups.key();
+                turnTo(IN_GROUPS, groups.key());
                 record.open(groups.value());
                 Extremes extremes = record.extremes(accumulator);
                 values = extremes.inline().inOrder();
@@ -109,7 +117,7 @@ public final class FedValues {
             if (!overflow.next()) {
                 return false;
             }
-            key = overflow.key();
+            turnTo(IN_OVERFLOW, overflow.key());
             var found = new ValueCounts(layout.kind(accumulator) == Accumulator.Kind.MAXIMUM);
             var reader = new ByteReader(key, Keys.lengthOf(key, layout.keyWidth()));
             if (reader.hasRemaining()) {
@@ -122,9 +130,14 @@ public final class FedValues {
             return true;
         }
 
+        private void turnTo(byte part, byte[] next) {
+            key = next;
+            position = ByteBuffer.allocate(1 + next.length).put(part).put(next).array();
+        }
+
         @Override
         public byte[] position() {
-            return Keys.EMPTY;
+            return position;
         }
 
         @Override

@@ -85,4 +85,12 @@ final class RankingLayout implements StoreReader {
     public RankingScan scan(StateReader state, RowScan.Range range) {
         return new RankingScan(ranking, this, state, range);
     }
+
+    /** A position is a partition's key, and a bookmark goes on beyond that. */
+    @Override
+    public RowScan resume(StateReader state, byte[] from) {
+        return from.length > 0 && Keys.lengthOf(from, ranking.keyWidth()) < from.length
+                ? RankingScan.atBookmark(ranking, this, state, from)
+                : StoreReader.super.resume(state, from);
+    }
 }

@@ -5,12 +5,15 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Counts ranks along each partition, and skips what lies beyond the limit. A row's position is its partition. */
 final class RankingScan implements RowScan {
     /** A seek costs about as much as this many steps. */
     private static final int STEPS_BEFORE_SEEK = 24;
+
+    private static final int BOOKMARK_COUNTS_BYTES = 4 * Long.BYTES;
 
     private final Store.Ranking ranking;
     private final RankingLayout layout;
@@ -22,6 +25,9 @@ final class RankingScan implements RowScan {
 
     /** Whether {@link #entries} stands on an entry that is yet to be ranked. */
     private boolean isAhead;
+
+    /** Whether the current row is that of a bookmark, and is yet to be given. */
+    private boolean isAtBookmark;
 
     private byte[] partition;
     private byte[] entryKey;
@@ -44,8 +50,36 @@ final class RankingScan implements RowScan {
         this.entries = layout.entries.scan(state, range);
     }
 
+    /** {@code state} must be the one in which the bookmark was taken. */
+    static RankingScan atBookmark(Store.Ranking ranking, RankingLayout layout, StateReader state, byte[] bookmark) {
+        byte[] key = Arrays.copyOf(bookmark, bookmark.length - BOOKMARK_COUNTS_BYTES);
+        var scan = new RankingScan(ranking, layout, state, Range.within(Keys.EMPTY, key));
+        scan.isAtBookmark = scan.nextRanked();
+        ByteBuffer counts = ByteBuffer.wrap(bookmark, key.length, BOOKMARK_COUNTS_BYTES);
+        scan.rank = counts.getLong();
+        scan.count = counts.getLong();
+        scan.rowsBefore = counts.getLong();
+        scan.unnumbered = counts.getLong();
+        return scan;
+    }
+
+    @Override
+    public byte[] bookmark() {
+        return ByteBuffer.allocate(entryKey.length + BOOKMARK_COUNTS_BYTES)
+                .put(entryKey)
+                .putLong(rank)
+                .putLong(count)
+                .putLong(rowsBefore)
+                .putLong(unnumbered)
+                .array();
+    }
+
     @Override
     public boolean next() {
+        if (isAtBookmark) {
+            isAtBookmark = false;
+            return true;
+        }
         while (nextRanked()) {
             if (rank <= lastRank) {
                 return true;

@@ -20,4 +20,9 @@ public interface StoreReader {
     }
 
     RowScan scan(StateReader state, RowScan.Range range);
+
+    /** All rows from a position or a {@linkplain RowScan#bookmark bookmark} on. */
+    default RowScan resume(StateReader state, byte[] from) {
+        return scan(state, RowScan.Range.within(new byte[0], from));
+    }
 }
