@@ -19,5 +19,8 @@ only by its number of entries. `SampleAllowance` now gives one request an eighth
 (`SamplerTest.stopsAtItsAllowanceOfLongEntries`). A node that passes it gives no samples. The cost: a change without a budget then goes ahead on a poor
 estimate, and one with a budget is refused.
 
-## Still open
-The backfill of that join then took the heap too. That death names its store, so it is left to the backstop.
+## The backfill of the join
+That took the heap too. A merge join kept up to 32 batches of its inner side, and a batch of long rows had 4 MB, so each shard's scan could hold 128 MB,
+and more with longer rows. `InnerWindow` now also weighs its batches, with the long values that were computed for them, and forgets them beyond 4 MB.
+A batch ends at 1 MB of long values (`InnerWindowTest`). The join of 1,800 partners of 500 kB, which killed a node of 1 GB, was then built in 0.9 s.
+The cost: long partners that two outer batches meet are read again, and count again as rows read.

@@ -32,7 +32,7 @@ final class IndexBatches extends StoreScan {
         boolean hasBlock = segment != null && segment.hasRow();
         Batch changed = changes.nextThrough(hasBlock ? fence : null);
         if (changed != null || !hasBlock) {
-            return changed == null ? null : give(changed, changes.floor());
+            return changed == null ? null : give(changed, changes.floor(), changes.bytes());
         }
         PackedColumns block = segment.block();
         int[] rows = segment.row() == 0
@@ -46,7 +46,7 @@ final class IndexBatches extends StoreScan {
         byte[] floor = nextChange != null && segment.compareTo(nextChange) > 0 ? nextChange : segment.position();
         fence = segment.fence();
         segment.nextBlock();
-        return give(batch, floor);
+        return give(batch, floor, block.sizeInBytes());
     }
 
     @Override

@@ -7,10 +7,11 @@ import java.util.List;
 
 /**
  * The batches of a join's inner side that an outer batch may meet. Those that the next outer batch may meet too are kept,
- * unless they are many, as under a hot key. Then they are read again.
+ * unless they are many, as under a hot key, or their values are long. Then they are read again.
  */
 final class InnerWindow implements AutoCloseable {
     private static final int MOST_KEPT = 32;
+    private static final long MOST_KEPT_BYTES = 4 << 20;
 
     private final JoinSide side;
     private final StateReader state;
@@ -56,7 +57,7 @@ final class InnerWindow implements AutoCloseable {
             if (next > 0 && isBehind(kept.getLast())) {
                 kept.remove(--next);
             }
-            if (next == MOST_KEPT) {
+            if (isFull()) {
                 kept.clear();
                 next = 0;
                 forgotSome = true;
@@ -70,6 +71,13 @@ final class InnerWindow implements AutoCloseable {
         return next < kept.size() && Arrays.compareUnsigned(kept.get(next).floor, greatest) <= 0
                 ? kept.get(next++)
                 : null;
+    }
+
+    /** One batch is kept however long it is, or it would be read again for each outer batch that ends within it. */
+    private boolean isFull() {
+        return kept.size() == MOST_KEPT
+                || (kept.size() > 1
+                        && kept.stream().mapToLong(KeyedBatch::bytes).sum() > MOST_KEPT_BYTES);
     }
 
     long rowsRead() {

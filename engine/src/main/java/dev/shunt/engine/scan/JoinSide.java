@@ -32,6 +32,7 @@ record JoinSide(StoreReader reader, List<Integer> keyColumns, BatchFilter filter
         Batch stored = scan.next();
         return stored == null
                 ? null
-                : new KeyedBatch(this, filter.apply(stored), Keys.leading(scan.floor(), keyColumns.size()));
+                : new KeyedBatch(
+                        this, filter.apply(stored), Keys.leading(scan.floor(), keyColumns.size()), scan.bytes());
     }
 }

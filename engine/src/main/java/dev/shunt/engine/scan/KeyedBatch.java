@@ -21,6 +21,7 @@ final class KeyedBatch {
 
     private final JoinSide side;
     private final Batch rows;
+    private final long storedBytes;
 
     /** The first eight bytes of each key. No key is a prefix of another, so they decide between keys that short. */
     private final long[] starts;
@@ -28,7 +29,8 @@ final class KeyedBatch {
     /** The keys that are longer; null if none is. */
     private byte[][] longKeys;
 
-    KeyedBatch(JoinSide side, Batch rows, byte[] floor) {
+    KeyedBatch(JoinSide side, Batch rows, byte[] floor, long storedBytes) {
+        this.storedBytes = storedBytes;
         this.side = side;
         this.rows = rows;
         this.floor = floor;
@@ -56,6 +58,11 @@ final class KeyedBatch {
             column.writeKey(row, key);
         }
         return key;
+    }
+
+    /** About how much of the heap it holds on to. That grows as its columns are computed. */
+    long bytes() {
+        return storedBytes + rows.longResultBytes();
     }
 
     /** One of the side's columns. */

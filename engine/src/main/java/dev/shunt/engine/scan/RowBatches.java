@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /** Gathers rows that are read one by one. */
 final class RowBatches extends StoreScan {
-    private static final long MOST_LONG_BYTES = 4 << 20;
+    private static final long MOST_LONG_BYTES = 1 << 20;
 
     private final RowScan rows;
     private final boolean usesBookmarks;
@@ -64,7 +64,7 @@ final class RowBatches extends StoreScan {
         }
         return gathered.isEmpty()
                 ? null
-                : give(batchOf(gathered, new Vector.Longs(LongForm.INTEGER, weights.elements(), null)), first);
+                : give(batchOf(gathered, new Vector.Longs(LongForm.INTEGER, weights.elements(), null)), first, bytes);
     }
 
     @Override

@@ -21,6 +21,7 @@ abstract class StoreScan implements SourceScan {
 
     private long rowsRead;
     private byte[] floor;
+    private long bytes;
 
     /** The rows from a position on. */
     static StoreScan open(StoreReader reader, StateReader state, byte[] from) {
@@ -37,7 +38,7 @@ abstract class StoreScan implements SourceScan {
 
             @Override
             Batch next() {
-                Batch row = given ? null : give(Batch.of(1, _ -> ONES), Keys.EMPTY);
+                Batch row = given ? null : give(Batch.of(1, _ -> ONES), Keys.EMPTY, 0);
                 given = true;
                 return row;
             }
@@ -60,7 +61,13 @@ abstract class StoreScan implements SourceScan {
         return floor;
     }
 
-    final Batch give(Batch batch, byte[] itsFloor) {
+    /** About how much of the heap the last batch holds on to, leaving out what any batch of as many rows does. */
+    final long bytes() {
+        return bytes;
+    }
+
+    final Batch give(Batch batch, byte[] itsFloor, long itsBytes) {
+        bytes = itsBytes;
         floor = itsFloor;
         rowsRead += batch.size();
         return batch;

@@ -5,6 +5,7 @@ import dev.shunt.engine.store.TableLayout;
 import dev.shunt.engine.table.MergedBlock;
 import dev.shunt.engine.table.MergedBlocks;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.vector.Batch;
 import java.util.List;
 
@@ -29,7 +30,10 @@ final class TableBatches extends StoreScan {
                     loose.stream().map(row -> table.row(row.key(), row.row())).toList();
             byte[] first = loose.getFirst().key();
             loose = List.of();
-            return give(batchOf(rows, ONES), first);
+            return give(
+                    batchOf(rows, ONES),
+                    first,
+                    rows.stream().mapToLong(LongValues::bytesIn).sum());
         }
         if (!hasRow()) {
             return null;
@@ -40,7 +44,7 @@ final class TableBatches extends StoreScan {
         Batch.Source slots = table.packedColumns(block);
         int[] packed = block.packedRows(from, place);
         Batch.Source columns = (column, rows, count) -> column == WEIGHT ? ONES : slots.read(column, rows, count);
-        return give(new Batch(columns, packed, packed.length), block.key(from));
+        return give(new Batch(columns, packed, packed.length), block.key(from), block.heapBytes());
     }
 
     private boolean hasRow() {

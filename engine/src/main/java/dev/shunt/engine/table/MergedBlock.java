@@ -95,6 +95,15 @@ public final class MergedBlock {
         return loose.subList(countLooseBefore(from), countLooseBefore(until));
     }
 
+    /** About what it holds on to, the rows that changes hide included. */
+    public long heapBytes() {
+        long bytes = block == null ? 0 : block.bytes();
+        for (RowChange change : loose) {
+            bytes += change.row().length;
+        }
+        return bytes;
+    }
+
     /** About what the rows take now. */
     long bytes() {
         long packed = block == null ? 0 : (long) block.bytes() * packedCount / block.size();

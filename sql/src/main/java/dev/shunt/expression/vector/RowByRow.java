@@ -85,7 +85,7 @@ final class RowByRow implements VectorEvaluator {
             var results = new Object[dictionary.length];
             for (int code = 0; code < results.length; code++) {
                 row[0] = dictionary[code];
-                results[code] = resultFor(row);
+                results[code] = resultFor(row, batch);
             }
             return Vectors.of(results, results.length).select(codes, batch.size());
         }
@@ -94,15 +94,17 @@ final class RowByRow implements VectorEvaluator {
             for (int input = 0; input < row.length; input++) {
                 row[input] = columns[input].get(index);
             }
-            results[index] = resultFor(row);
+            results[index] = resultFor(row, batch);
         }
         return Vectors.of(results, results.length);
     }
 
-    private Object resultFor(Object[] row) {
+    private Object resultFor(Object[] row, Batch batch) {
         Supervision.nextRow();
         Object result = evaluator.evaluate(row);
-        Supervision.hold(LongValues.bytesOf(result));
+        long bytes = LongValues.bytesOf(result);
+        Supervision.hold(bytes);
+        batch.countLongResults(bytes);
         return result;
     }
 }

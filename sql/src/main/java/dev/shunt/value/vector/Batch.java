@@ -24,6 +24,7 @@ public final class Batch {
     private final int[] rowsOfParent;
     private final Int2ObjectMap<Vector> columns = new Int2ObjectOpenHashMap<>();
     private Map<Object, Vector> results;
+    private long longResultBytes;
 
     /** The first {@code size} of a source's {@code rows}, which are at most {@link Vector#MOST_ROWS}. */
     public Batch(Source source, int[] rows, int size) {
@@ -71,6 +72,16 @@ public final class Batch {
         results = results == null ? new IdentityHashMap<>() : results;
         results.put(computation, result);
         return result;
+    }
+
+    /** Notes that a result which is being computed for these rows has long values. */
+    public void countLongResults(long bytes) {
+        longResultBytes += bytes;
+    }
+
+    /** The long values that this batch, and those that include it, have had computed. */
+    public long longResultBytes() {
+        return longResultBytes + (parent == null ? 0 : parent.longResultBytes());
     }
 
     private Vector recall(Object computation) {
