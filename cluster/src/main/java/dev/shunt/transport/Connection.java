@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,9 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     private static final int BUFFERS_PER_TURN = 4;
 
     private final Listener listener;
-    private final SendQueue outbox = new SendQueue();
+    private final SendQueue outbox = new SendQueue(this::giveUp);
     private final Map<Integer, Partial> partials = new HashMap<>();
+    private final AtomicBoolean givenUp = new AtomicBoolean();
     private Channel channel;
     private boolean flushScheduled;
     private long lastWriteNanos = System.nanoTime();
@@ -79,8 +81,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     /** Breaks the connection if too much is waiting, as dropping one message would leave a hole in its lane. */
     void write(Message message, CompletableFuture<Void> written) {
         if (channel.isActive() && !outbox.hasRoomFor(message)) {
-            LOG.warn("Closing the connection to {}, which cannot keep up", channel.remoteAddress());
-            close();
+            giveUp();
         }
         if (!channel.isActive()) {
             written.completeExceptionally(broken());
@@ -89,6 +90,14 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         outbox.add(message, written);
         lastWriteNanos = System.nanoTime();
         scheduleFlush();
+    }
+
+    /** Safe from any thread. */
+    private void giveUp() {
+        if (channel.isActive() && !givenUp.getAndSet(true)) {
+            LOG.warn("Closing the connection to {}, which cannot keep up", channel.remoteAddress());
+        }
+        close();
     }
 
     long nanosSinceWrite() {

@@ -45,6 +45,7 @@ final class Link implements Connection.Listener {
     private final EventLoop loop;
     private final Map<Long, CompletableFuture<Message>> awaitingReply = new HashMap<>();
     private final List<Waiting> awaitingConnection = new ArrayList<>();
+    private final SendBudget.Account bytesAwaitingConnection = SendBudget.OF_THIS_HEAP.open(this::giveUpWaiting);
     private final AtomicLong broken = new AtomicLong();
 
     private volatile boolean silent;
@@ -54,7 +55,6 @@ final class Link implements Connection.Listener {
     private Channel channel;
     private Connection connection;
     private Founding theirs = Founding.UNKNOWN;
-    private long bytesAwaitingConnection;
     private int ticksUnheard;
     private int ticksDialing;
     private int ticksOfHope;
@@ -142,12 +142,21 @@ final class Link implements Connection.Listener {
             return;
         }
         awaitingConnection.add(new Waiting(message, written));
-        bytesAwaitingConnection += message.body().length;
+        boolean fits = bytesAwaitingConnection.hasRoomFor(message.body().length);
+        bytesAwaitingConnection.add(fits ? message.body().length : 0);
         if (state == State.CLOSED) {
             failAll(closedException());
-        } else if ((silent && ticksOfHope == 0) || bytesAwaitingConnection > SendQueue.MAX_QUEUED_BYTES) {
+        } else if ((silent && ticksOfHope == 0) || !fits) {
             failAll(silence());
         }
+    }
+
+    private void giveUpWaiting() {
+        submit(new CompletableFuture<Void>(), () -> {
+            if (!awaitingConnection.isEmpty()) {
+                failAll(silence());
+            }
+        });
     }
 
     private void tick() {
@@ -320,7 +329,7 @@ final class Link implements Connection.Listener {
     private List<Waiting> takeWaiting() {
         List<Waiting> waiting = List.copyOf(awaitingConnection);
         awaitingConnection.clear();
-        bytesAwaitingConnection = 0;
+        bytesAwaitingConnection.clear();
         return waiting;
     }
 

@@ -18,16 +18,12 @@ final class SendQueue {
     static final int HEADER_BYTES = 21;
     static final int MAX_PIECE_BYTES = 60 << 10;
 
-    /** Room for two of the largest messages, or an eighth of the heap. */
-    static final long MAX_QUEUED_BYTES =
-            Math.max(2L * Message.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
-
     /** What the bookkeeping of a message costs, roughly. */
     private static final int OVERHEAD_BYTES = 200;
 
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
-    private long queuedBytes;
+    private final SendBudget.Account account;
 
     private record Queued(Message message, CompletableFuture<Void> written) {}
 
@@ -36,8 +32,18 @@ final class SendQueue {
         int offset;
     }
 
+    /** One that cannot be given up. */
+    SendQueue() {
+        this(() -> {});
+    }
+
+    /** See {@link SendBudget#open}. */
+    SendQueue(Runnable giveUp) {
+        account = SendBudget.OF_THIS_HEAP.open(giveUp);
+    }
+
     boolean hasRoomFor(Message message) {
-        return queuedBytes + message.body().length <= MAX_QUEUED_BYTES;
+        return account.hasRoomFor(message.body().length);
     }
 
     void add(Message message, CompletableFuture<Void> written) {
@@ -46,7 +52,7 @@ final class SendQueue {
             turns.add(lane);
         }
         lane.queue.add(new Queued(message, written));
-        queuedBytes += message.body().length + OVERHEAD_BYTES;
+        account.add(message.body().length + OVERHEAD_BYTES);
     }
 
     boolean isEmpty() {
@@ -55,7 +61,7 @@ final class SendQueue {
 
     /** Enough room for what {@link #moveTo} will write, if messages are small. */
     int nextBatchBytes() {
-        return (int) Math.min(queuedBytes, MAX_PIECE_BYTES + HEADER_BYTES);
+        return (int) Math.min(account.bytes(), MAX_PIECE_BYTES + HEADER_BYTES);
     }
 
     /** Fills the buffer with frames, and gives the futures of the messages that ended in it. */
@@ -75,7 +81,7 @@ final class SendQueue {
             lane.offset += piece;
             if (lane.offset == size) {
                 lane.offset = 0;
-                queuedBytes -= size + OVERHEAD_BYTES;
+                account.remove(size + OVERHEAD_BYTES);
                 ended.add(lane.queue.remove().written());
             }
             if (!lane.queue.isEmpty()) {
@@ -90,7 +96,7 @@ final class SendQueue {
                 turns.stream().flatMap(lane -> lane.queue.stream()).toList();
         lanes.clear();
         turns.clear();
-        queuedBytes = 0;
+        account.clear();
         dropped.forEach(queued -> queued.written().completeExceptionally(reason));
     }
 }
