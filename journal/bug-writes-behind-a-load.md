@@ -16,7 +16,7 @@ Readers so see the load *after* writes that the log has behind it. These rules m
 - **The load's keys are locked** (`LoadLocks`), so all that commits beside it commutes with it. The ledger knows only their bounds. Within those it takes what the
   coordinator has cleared against the keys themselves (`LockedKeys`), which that reads from the load's files when first asked. So the files stay until the load's end.
 - **Its keys count as written again at its end.** A read from a twin has a later point than the load's commit, and would otherwise not conflict with it.
-- **A `DELETE` of a locked key waits before it counts,** or the count would tell of a load that the next read does not show.
+- **A `DELETE` counts in the twin,** or the count would tell of a load that the next read does not show. A key that the load will add counts as none, at once. For a row that the load changes, it waits.
 - **Nobody hears of its success before it can be read.** If that wait ends early, the client gets `40003`. The later rows of the same source wait too.
 - **Twins may go, but none comes or returns** (`Twins`), since one that was forked in mid-load would hold a part of it. A migration that was built by the time of the load,
   held or not, has twins too. Any other that builds is neither swapped nor served until the load has ended.
@@ -29,6 +29,9 @@ Such a write waits, unacknowledged, until the load has ended, as it would in Pos
   fail, against P23. For those no design can acknowledge and show the write in time, short of evaluating the statement again for that row. For a `COPY` it would be
   right, but counts would then have to leave the load out, and a hash that collides would lose a write and not only delay it.
 - *Acknowledge it and show it late.* All later writes would have to be hidden too, which is the bug.
+
+The same holds for a `DELETE` of a row that the load changes. If a purge has counted that row, a `DELETE` that answers 1 has counted it twice, and one that answers 0
+leaves a row that reads go on showing. Beside an `UPDATE`, deleting it first would make that statement's count untrue, and deleting it second would be seen too early.
 
 A statement that is run again after a conflict does not know its keys while it reads, so all within its bounds are locked for that time.
 

@@ -163,6 +163,7 @@ class LargeTransactionIT {
             assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
                     .isEqualTo(1);
             copy.get();
+            assertTotal(5 * ROWS - 1, 5 * ROWS - 1);
         }
     }
 
@@ -178,13 +179,20 @@ class LargeTransactionIT {
             });
             awaitMidLoad(slow, copy);
             long last = 2 * (5L * ROWS - 1);
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (%d, %d)".formatted(2 * ROWS, last - 4)))
+                    .as("the large COPY has yet to add its first new row, and this late one")
+                    .isZero();
             copy(other, 1, 80_000);
+            assertThat(Postgres.query(third, "DELETE FROM items WHERE id = 2 RETURNING id"))
+                    .as("a row that it overwrites, and so after it")
+                    .hasSize(1);
             Postgres.execute(third, "DELETE FROM items WHERE id = " + (last - 2));
             assertThat(statement.executeUpdate(
                             "DELETE FROM items WHERE id IN (-7, 0, 1, %d, %d, %d)".formatted(last - 2, last - 1, last)))
                     .as("0 and the last of the large COPY, and 1 of the small one")
                     .isEqualTo(3);
             copy.get();
+            assertTotal(5 * ROWS + 80_000 - 5, 5 * ROWS + 80_000 - 5);
         }
     }
 

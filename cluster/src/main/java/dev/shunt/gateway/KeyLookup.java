@@ -12,15 +12,18 @@ import dev.shunt.protocol.ToCoordinator.FindPending;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToCoordinator.Pending;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -30,6 +33,9 @@ import java.util.stream.IntStream;
 /**
  * Finds which of many keys have rows after all acknowledged writes. It reads the newest epoch, with one request to each node
  * that leads some of them, and lays the writes that are still to be computed over that.
+ *
+ * <p>A large load is left out until it has ended, as it is from reads. As in PostgreSQL, a key that it will add has no row
+ * yet, and the lookup waits for a row that it changes.
  */
 record KeyLookup(
         Transport transport,
@@ -42,6 +48,17 @@ record KeyLookup(
 
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
     FoundKeys find(Store.Table table, List<byte[]> keys) {
+        while (true) {
+            Optional<FoundKeys> found = findUnlessLocked(table, keys);
+            if (found.isPresent()) {
+                return found.get();
+            } else if (!CoordinatorLink.pause()) {
+                throw CoordinatorLink.cancelled();
+            }
+        }
+    }
+
+    private Optional<FoundKeys> findUnlessLocked(Store.Table table, List<byte[]> keys) {
         long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
         for (int attempt = 0; attempt < 2 || System.nanoTime() - deadline < 0; attempt++) {
             try {
@@ -67,17 +84,22 @@ record KeyLookup(
         }
     }
 
-    private FoundKeys attempt(Store.Table table, List<byte[]> keys) throws InterruptedException, ExecutionException {
+    private Optional<FoundKeys> attempt(Store.Table table, List<byte[]> keys)
+            throws InterruptedException, ExecutionException {
         Pending pending;
         var present = new boolean[keys.size()];
         Pins.Asking asking = pins.beginAsking();
         try {
             pending = shape.get().featureLevel() >= LEVEL_WITH_PENDING_WRITES
                     ? coordinator.ask(ToCoordinator.PENDING, FindPending.of(table.id(), keys))
-                    : Pending.none(awaitAllWrites(table));
+                    : Pending.none(awaitAllWrites(table), table.id());
             if (pending.frontier().isPresent()) {
                 Frontier frontier = pending.frontier().get();
-                present = ask(frontier.publication().epoch(), frontier.leaders(), table, keys);
+                present = ask(
+                        frontier.publication().epoch(),
+                        frontier.leaders(),
+                        (Store.Table) table.shapeFor(pending.table()),
+                        keys);
             }
         } finally {
             pins.endAsking(asking);
@@ -97,7 +119,13 @@ record KeyLookup(
                         "the rows cannot be counted, as an internal error stops all epochs; see the nodes' logs");
             }
         }
-        return new FoundKeys(pending.upTo(), present);
+        var locked = new LongOpenHashSet(pending.locked());
+        for (int i = 0; i < present.length && !locked.isEmpty(); i++) {
+            if (present[i] && locked.contains(WritePart.keyHash(table.id(), keys.get(i)))) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new FoundKeys(pending.upTo(), present));
     }
 
     /** A coordinator of an earlier release cannot say what is pending. */

@@ -160,12 +160,14 @@ public interface ToCoordinator {
     /**
      * @param frontier the newest epoch, even in the middle of a large load; empty if an internal error stops them all
      * @param writes the changes after it in order, without the rows' contents, and the files that may hold more
-     * @param upTo no commit up to this point is missing from the two
+     * @param upTo no commit up to this point is missing from the two, but for a large load that has twins
+     * @param table where the frontier has the rows: in the table itself, or in its twin
+     * @param locked the hashes of those of the keys that such a load may write
      */
-    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo) {
-        public static Pending none(Frontier frontier) {
+    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, StoreId table, long[] locked) {
+        public static Pending none(Frontier frontier, StoreId table) {
             return new Pending(
-                    Optional.of(frontier), List.of(), frontier.publication().point());
+                    Optional.of(frontier), List.of(), frontier.publication().point(), table, new long[0]);
         }
     }
 

@@ -19,6 +19,7 @@ import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
@@ -273,17 +274,20 @@ class CostlyLoadTest {
 
     /** If it counted a row as the load leaves it, its connection could then read that row as it was before. */
     @Test
-    void aDeleteCountsAKeyOfTheLoadOnlyAfterItAndAnyOtherAtOnce() {
+    void aDeleteLooksInTheTwinAndLearnsWhichKeysAreLocked() {
         costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
         Store.Table orders = basis.catalog().tables().get("orders").store();
-        LongFunction<CompletableFuture<?>> count = id -> client().gateway()
-                .pending(orders.id(), EngineRig.delete(orders, id).key());
+        LongFunction<ToCoordinator.Pending> lookUp = id -> awaitInTime(client().gateway()
+                .pending(orders.id(), EngineRig.delete(orders, id).key()));
 
-        CompletableFuture<?> locked = count.apply(FIRST_KEY + 2);
-        awaitInTime(count.apply(FIRST_KEY + 1));
-        await(locked);
+        ToCoordinator.Pending own = lookUp.apply(FIRST_KEY + 2);
+        world.runFor(ofSeconds(1));
 
-        assertThat(ledger().hasLargeLoad()).isFalse();
+        assertThat(own.table()).matches(StoreId::isTwin);
+        assertThat(own.writes()).allMatch(portion -> portion.files().isEmpty());
+        assertThat(lookUp.apply(FIRST_KEY + 2).locked()).hasSize(1);
+        assertThat(lookUp.apply(FIRST_KEY + 1).locked()).isEmpty();
     }
 
     @Test

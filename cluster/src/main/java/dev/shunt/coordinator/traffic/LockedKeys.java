@@ -70,12 +70,19 @@ public final class LockedKeys {
         return Optional.empty();
     }
 
-    /** Whether one of these keys is, or may be, locked. */
-    boolean mayInclude(KeyBounds bounds, long[] hashes) {
+    /** The ledger's locks, to which {@link #among} keeps until the next review. */
+    Optional<LoadLocks> current() {
         review();
-        return locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps)
-                        && (held.rows().isEmpty() || !areFree(hashes, held)))
-                .isPresent();
+        return locks;
+    }
+
+    /** Those of these keys that are locked, or may be. */
+    long[] among(KeyBounds bounds, long[] hashes) {
+        return locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps))
+                .map(held -> Arrays.stream(hashes)
+                        .filter(hash -> held.rows().isEmpty() || !areFree(new long[] {hash}, held))
+                        .toArray())
+                .orElseGet(() -> new long[0]);
     }
 
     void forget() {

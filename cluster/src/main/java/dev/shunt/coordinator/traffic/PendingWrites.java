@@ -6,8 +6,11 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.LoadLocks;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.FindPending;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
 public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, LockedKeys locked) {
@@ -46,11 +50,9 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
     }
 
     private CompletableFuture<Pending> after(Optional<Frontier> frontier, FindPending request) {
-        // A count must not tell of a load that reads cannot see yet. The log moves on meanwhile, so this is asked
-        // twice.
-        if (locked.mayInclude(request.bounds(), request.hashes())) {
-            return later(request);
-        }
+        Optional<LoadLocks> locks = locked.current();
+        Optional<CommitPoint> beforeLoad =
+                locks.flatMap(_ -> term.ledger().largeLoad()).map(LoadInProgress::from);
         CommitPoint from = frontier.map(found -> found.publication().point())
                 .orElseGet(() -> term.state().checkpoint().point());
         CommitPoint upTo = term.ledger().committed();
@@ -58,11 +60,26 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                 .portionsAfter(from, request.bounds())
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
-        if (term.hasEnded() || locked.mayInclude(request.bounds(), request.hashes())) {
+        // The log moves on meanwhile.
+        if (term.hasEnded() || !locks.equals(term.ledger().locks())) {
             return later(request);
         }
         FileCopies copies = roster.files();
-        return term.inBackground(() -> new Pending(frontier, narrowed(all, request, copies), upTo));
+        long[] contested = locked.among(request.bounds(), request.hashes());
+        // A count must not tell of a load that reads cannot see yet.
+        StoreId table = frontier.filter(
+                        found -> found.interim().map(Interim::from).equals(beforeLoad))
+                .map(found -> found.readFrom(request.bounds().table()))
+                .orElse(request.bounds().table());
+        Predicate<Portion> ofLoad = portion -> portion.files().stream()
+                .anyMatch(file ->
+                        locks.filter(held -> held.load() == file.name().load()).isPresent());
+        return term.inBackground(() -> new Pending(
+                frontier,
+                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, copies),
+                upTo,
+                table,
+                contested));
     }
 
     private CompletableFuture<Pending> later(FindPending request) {
