@@ -22,6 +22,8 @@ Readers so see the load *after* writes that the log has behind it. These rules m
   held or not, has twins too. Any other that builds is neither swapped nor served until the load has ended.
 - A twin's failing rows are reported as its origin's, and a write that overwhelms a twin sets its origin aside.
 
+The rebuild of a view that was set aside used to wait for the frontier, and so for the load, before it began. It now does so only if the load reaches that view. It still ends after the load.
+
 ## A key that both write
 Such a write waits, unacknowledged, until the load has ended, as it would in PostgreSQL. That can pass the ten seconds of P10, and is in the known issues. The alternatives were:
 - *Show it at once, and let it win.* Readers see it before the load, and the end result has it after. No order explains both, so that is a wrong answer.

@@ -313,14 +313,7 @@ class CostlyLoadTest {
                 .stores()
                 .findFirst()
                 .orElseThrow();
-        world.watch(new Observer() {
-            @Override
-            public void writing(int space) {
-                if (space == twins.get(origin).number()) {
-                    EpochGuard.countEntries(1L << 40, 0);
-                }
-            }
-        });
+        overwhelm(twins.get(origin));
 
         pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
 
@@ -347,6 +340,37 @@ class CostlyLoadTest {
                         .ofTwins())
                 .isTrue();
         assertThat(world.counts()).containsKey("read: of a held version's twins");
+    }
+
+    @Test
+    void theRebuildOfAViewOfOtherTablesBeginsDuringALoad() {
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        costlyLoad(2 * ALWAYS_LARGE_ROWS);
+        world.runFor(ofSeconds(3));
+        List<StoreId> belowLoad = ledger().interim().orElseThrow().unfinished();
+        cluster.state().journal().live().dataflow().stores().stream()
+                .filter(store -> store instanceof Store.Derived && !belowLoad.contains(store.id()))
+                .forEach(store -> overwhelm(store.id()));
+
+        pointOf(client().write(basis, List.of(put("notes", 1, 2))));
+        world.runUntil(
+                "the set-aside", PATIENCE, () -> !ledger().setAside().all().isEmpty());
+
+        world.runUntil(
+                "the rebuild",
+                ofSeconds(30),
+                () -> !cluster.state().journal().running().isEmpty());
+    }
+
+    private void overwhelm(StoreId store) {
+        world.watch(new Observer() {
+            @Override
+            public void writing(int space) {
+                if (space == store.number()) {
+                    EpochGuard.countEntries(1L << 40, 0);
+                }
+            }
+        });
     }
 
     private CommitPoint costlyLoadOfEvenKeys(int rows) {

@@ -20,6 +20,7 @@ import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.planner.OutdatedViews;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -209,7 +210,14 @@ public final class SetAsideRebuilds {
 
     private boolean isDue(List<SetAside> groups) {
         CommitPoint published = term.state().published().point();
-        if (!published.covers(noticedAt)) {
+        // A large load holds the frontier back, but is no danger to stores that it does not reach.
+        CommitPoint computed = term.ledger()
+                .interim()
+                .filter(epoch ->
+                        groups.stream().allMatch(group -> Collections.disjoint(group.stores(), epoch.unfinished())))
+                .map(epoch -> epoch.publication().point())
+                .orElse(published);
+        if (!computed.covers(noticedAt)) {
             // The write that was too much would reach the new stores as a change, and be too much for them too.
             return false;
         }
