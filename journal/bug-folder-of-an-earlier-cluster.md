@@ -23,6 +23,10 @@ founded refuses nodes of `40f579d`. An empty node joins up to 2 s later while ot
 cut so did the cluster. A caller now tells its founding to a node that has none. A founder takes no notice of callers that it was not told of.
 Tests: `NettyTransportTest.anEmptyNodeHears…` and `FoundingDiscoveryTest.norNodesThatWereAddedToIt`.
 
+**A node that never voted.** A folder of an earlier release was known by its log, which such a node lacks. So it passed for empty, took the name of
+whichever cluster it was started in, and kept its replicas. Their checkpoints have the same numbers in every cluster: of 40 acknowledged rows, 9 then read as the
+earlier cluster's, and the cluster was `healthy`. Any data now marks the folder as used. Test: `NodeFolderTest.soIsThatOfANodeThatNeverVoted…`.
+
 ## Clusters that an earlier release founded
 They had no name, so two of them were still not told apart. Now each takes one at feature level 2, when no node of that release can take part any more (`LateNaming`).
 

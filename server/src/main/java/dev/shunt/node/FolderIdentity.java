@@ -74,7 +74,7 @@ final class FolderIdentity {
             requireOwner(found.get());
         }
         if (legible && copies.stream().noneMatch(copy -> Files.exists(copy.path()))) {
-            return Files.exists(folder.log()) ? Founding.UNNAMED : Founding.UNKNOWN;
+            return folder.hasData() ? Founding.UNNAMED : Founding.UNKNOWN;
         } else if (isOnlyNode() && Files.exists(folder.log())) {
             // There is no other copy of its data, and no other node for it to mislead.
             return Founding.UNNAMED;

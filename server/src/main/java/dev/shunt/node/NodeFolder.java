@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Everything that one node keeps on disk. A running node holds its lock. */
 public record NodeFolder(Path path) {
@@ -98,6 +99,22 @@ public record NodeFolder(Path path) {
         }
         CheckedFile.replace(pidFile(), Long.toString(ProcessHandle.current().pid()));
         return founding;
+    }
+
+    /** Whether any cluster has left something here. A node that never voted has no log. */
+    boolean hasData() throws IOException {
+        return Stream.of(log(), shapeFile(), usersFile()).anyMatch(Files::exists)
+                || hasMoreThanScratch(shards())
+                || hasMoreThanScratch(loads());
+    }
+
+    private static boolean hasMoreThanScratch(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.anyMatch(entry -> !entry.endsWith("scratch"));
+        }
     }
 
     /** Leaves the node with an empty disk, and gives the folder that now has its data. */

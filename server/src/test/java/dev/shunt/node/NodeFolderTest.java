@@ -100,6 +100,20 @@ class NodeFolderTest {
         assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(Founding.UNNAMED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"shards/shard-1", "loads/7-0", "shape", "users"})
+    void soIsThatOfANodeThatNeverVotedAndHasNoLog(String data, @TempDir Path path) throws IOException {
+        Files.createDirectories(path.resolve("shards/scratch"));
+        Files.createDirectories(path.resolve("loads/scratch"));
+        var folder = new NodeFolder(path);
+        assertThat(folder.claim(settings(path, "abcd", 3))).isEqualTo(Founding.UNKNOWN);
+
+        Files.delete(path.resolve("founding"));
+        Files.delete(path.resolve("founding.copy"));
+        Files.createFile(path.resolve(data));
+        assertThat(folder.claim(settings(path, "abcd", 3))).isEqualTo(Founding.UNNAMED);
+    }
+
     @Test
     void aSecuredNodeClosesItsFolderToOthers(@TempDir Path path, @TempDir Path keys) throws IOException {
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
