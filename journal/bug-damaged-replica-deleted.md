@@ -18,6 +18,13 @@ same to a checkpoint's file, behind which the log may have been trimmed. Nothing
 **Cost.** A damaged replica keeps its room while its copy arrives. The scrubber reads 8 MB/s on average, from five minutes after a start, and
 rests for an hour between rounds. No format or message changes.
 
+## A bit in RocksDB's list of files
+Flipping a bit in each byte of a replica in turn showed two cases that RocksDB does not report, both in the header of a record of its `MANIFEST`.
+A length that reaches past the end passes for a torn append: the replica opened at an older checkpoint, and RocksDB **deleted** its newer files. And one wrong type made
+opening spin for ever, so the node never started. `RocksManifest` now checks the records first, and both count as damage.
+
+**Tests.** `DamageTest.norDoesABitInTheLengthOrTheType…` and `aManifestOfManyBlocksIsSound`. **Cost.** That file, of at most about 8 MB, is read twice.
+
 ## When every replica is damaged
 The cluster then waited for ever, though each row was sound somewhere. Replicas compact on their own, so their files differ, and blocks cannot be swapped. `Salvage` goes by keys:
 - A node whose replica is still damaged at its retry fetches all damaged replicas of the shard, and opens them only to read.

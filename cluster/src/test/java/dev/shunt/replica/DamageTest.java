@@ -3,6 +3,7 @@ package dev.shunt.replica;
 import static dev.shunt.replica.Rig.A;
 import static dev.shunt.replica.Rig.B;
 import static dev.shunt.replica.Rig.C;
+import static dev.shunt.replica.Rig.EMPTY;
 import static dev.shunt.replica.Rig.SHARD;
 import static dev.shunt.replica.Rig.SPACE;
 import static dev.shunt.replica.Rig.assertRows;
@@ -18,16 +19,22 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -87,6 +94,50 @@ class DamageTest {
         Rig.flipMiddleByte(file);
         rig.start(A);
         assertRows(rig.lead(A), SPACE, ROWS + 100);
+    }
+
+    /** RocksDB takes a record that seems too long for a torn one, and never ends with some types. */
+    @ParameterizedTest
+    @CsvSource({"5, 64", "6, 4"})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void norDoesABitInTheLengthOrTheTypeOfAnyRecordOfItsManifest(int place, int bit) throws IOException {
+        for (int rows = 0; rows < 30; rows += 10) {
+            rig.write(rows, rows + 10);
+            rig.checkpoint();
+        }
+        rig.stop(A);
+        List<Path> tables = rig.files(A, ".*sst");
+        Path manifest = rig.files(A, "MANIFEST.*").getFirst();
+        byte[] sound = Files.readAllBytes(manifest);
+        ByteBuffer records = ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN);
+        for (int at = 0; at < sound.length; at += 7 + records.getShort(at + 4)) {
+            byte[] damaged = sound.clone();
+            damaged[at + place] ^= (byte) bit;
+            Files.write(manifest, damaged);
+            rig.start(A);
+            assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+            rig.stop(A);
+            assertThat(tables).allMatch(Files::exists);
+        }
+
+        // A crash can tear the last record, and that is no damage.
+        Files.write(manifest, sound);
+        Files.write(manifest, Arrays.copyOf(sound, 20), StandardOpenOption.APPEND);
+        rig.start(A);
+        assertRows(rig.lead(A), SPACE, 30);
+    }
+
+    @Test
+    void aManifestOfManyBlocksIsSound() throws IOException {
+        int rows = 0;
+        do {
+            // The manifest has each file's last key.
+            rig.state.put(SPACE, Arrays.copyOf(key(++rows), 3_000), EMPTY);
+            rig.checkpoint();
+        } while (Files.size(rig.files(A, "MANIFEST.*").getFirst()) < 100_000);
+        rig.stop(A);
+        rig.start(A);
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
     }
 
     @Test

@@ -26,6 +26,7 @@ public final class DamagedDatabase implements AutoCloseable {
     public static DamagedDatabase open(RocksEnvironment environment, Path folder) {
         RocksDB database = null;
         try {
+            RocksManifest.check(folder);
             database = RocksDB.openReadOnly(environment.options(), folder.toString());
             return new DamagedDatabase(
                     database, ShardDatabase.readManifest(database).id());

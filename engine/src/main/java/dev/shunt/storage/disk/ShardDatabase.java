@@ -43,6 +43,7 @@ public final class ShardDatabase implements AutoCloseable {
         DiskFailures failures = new DiskFailures(folder, onDamage);
         RocksDB database;
         try {
+            RocksManifest.check(folder);
             database = RocksDB.open(environment.options(), folder.toString());
         } catch (RocksDBException e) {
             throw failures.of("open", e);
