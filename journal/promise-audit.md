@@ -418,7 +418,7 @@ the source had not resumed when the broker was killed. The scenario now waits fo
 None was traced. A restarted node often counted as slow in its network for up to 70 s, and the cluster was not healthy meanwhile.
 
 **(ah) The judge took a restored view for a read of the old cluster's view**, which a rebuild had stopped at an earlier point. A restored view is computed again from the tables, so it now sets
-a floor only for those. The same record, judged again, breaks only P3.
+a floor only for those, if the old one may have been stopped at the backup. The same record, judged again, breaks only P3.
 
 **(ai) The scenario expected `vouch` to help when one of two voters is lost.** It is refused, as [documented](../docs/outages.md), and nothing was lost. That turn now expects the refusal, and that an
 empty folder for the lost node brings the cluster back.
