@@ -18,7 +18,7 @@ class LongChainTest {
     /** The longer chain comes first, so that loading the classes does not flatter it. */
     @Test
     @ExpectedToFail(
-            value = "Planning a chain of views that each read the last one twice has no limit",
+            value = "Until its rows are sealed, planning a chain of views grows with the fourth power of its length",
             withExceptions = AssertionError.class)
     void aChainOfTwiceTheLengthTakesAtMostEightTimesTheWork() {
         long longer = allocatedToPlan(12);

@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.layout.ViewChange;
 import dev.shunt.planner.normalize.GraphNormalizer;
@@ -81,6 +82,7 @@ final class Planning {
     }
 
     Plan plan(List<SourceFile> sources) {
+        PlanningLimit.release();
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
         Blueprint blueprint;
         Map<String, Reading> designed;

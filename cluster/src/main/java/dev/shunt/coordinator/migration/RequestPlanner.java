@@ -47,7 +47,7 @@ final class RequestPlanner {
                 Optional.of(folder).filter(_ -> !request.sources().isEmpty()),
                 requested,
                 new Authorship(journal.wentLive(), nowMillis));
-        Plan plan = plan(journal, merge, request);
+        Plan plan = PlanningAllowance.OF_THIS_PROCESS.plan(live, merge.edits(), () -> plan(journal, merge, request));
         if (!request.allowMassDrop()) {
             MassDrop.check(live, plan.next());
         }

@@ -26,6 +26,7 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
     }
 
     static Rows of(Collection<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions) {
+        PlanningLimit.step();
         List<Instance> sorted = instances.stream().distinct().sorted(ORDER).toList();
         Identity product = Identity.of("rows").andInOrder(sorted);
         Identity joined = product;

@@ -21,6 +21,7 @@ public final class TermLogic {
     private final List<Leaf> leaves;
 
     private TermLogic(Term... terms) {
+        PlanningLimit.step();
         leaves = Terms.leaves(List.of(terms)).stream().sorted(Term.ORDER).toList();
     }
 

@@ -6,6 +6,7 @@ import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -60,15 +61,15 @@ final class JoinOrder {
     private static final int MOST_LOOKUPS_TO_COMBINE = 4;
     private static final int MOST_CUTS = 64;
 
+    /** About what a split keeps for each instance and condition of its rows. */
+    private static final long BYTES_OF_A_PART = 400;
+
     private final Rows rows;
     private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
     private final List<Instance> inner;
     private final List<Instance> attachments;
     /** For each instance, those of which one of its rows meets at most one row. */
     private final Map<Instance, Set<Instance>> reaches = new HashMap<>();
-
-    /** By the left side and then the right, as most candidates outlive a step. */
-    private final IdentityHashMap<Set<Instance>, Map<Set<Instance>, Step>> joins = new IdentityHashMap<>();
 
     private final Map<Identity, Set<Atom>> tables = new HashMap<>();
     private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
@@ -114,9 +115,10 @@ final class JoinOrder {
             }
             var unattached = new ArrayList<>(attachments);
             parts.forEach(unattached::removeAll);
+            var joins = new IdentityHashMap<Set<Instance>, Map<Set<Instance>, Step>>();
             Step step;
             do {
-                step = takeCheapestStep(joined, unattached);
+                step = takeCheapestStep(joined, unattached, joins);
             } while (joined.size() > 1 || !unattached.isEmpty());
             return split(step);
         });
@@ -271,6 +273,8 @@ final class JoinOrder {
     }
 
     private Split split(Step step) {
+        PlanningLimit.keep(
+                BYTES_OF_A_PART * (rows.instances().size() + rows.conditions().size()));
         Operand left = Operand.part(rows, step.left);
         List<Term> rest = conditionsBeyond(left);
         if (step.attached.isPresent()) {
@@ -307,8 +311,14 @@ final class JoinOrder {
                 .collect(Collectors.toSet());
     }
 
-    /** Candidates are listed in canonical order, and the first of the cheapest wins. */
-    private Step takeCheapestStep(List<Set<Instance>> joined, List<Instance> unattached) {
+    /**
+     * Candidates are listed in canonical order, and the first of the cheapest wins. Most outlive a step, so {@code joins} keeps
+     * them, by the left side and then the right.
+     */
+    private Step takeCheapestStep(
+            List<Set<Instance>> joined,
+            List<Instance> unattached,
+            IdentityHashMap<Set<Instance>, Map<Set<Instance>, Step>> joins) {
         var steps = new ArrayList<Step>();
         for (Set<Instance> left : joined) {
             Map<Set<Instance>, Step> known = joins.computeIfAbsent(left, _ -> new IdentityHashMap<>());

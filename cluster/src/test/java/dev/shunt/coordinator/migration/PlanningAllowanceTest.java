@@ -1,0 +1,89 @@
+package dev.shunt.coordinator.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Refusal;
+import dev.shunt.sql.text.GraphText;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PlanningAllowanceTest {
+    private static final String SMALL = """
+        CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);
+        CREATE VIEW small AS SELECT count(*) FROM t;
+        """;
+    private static final PlanningAllowance AMPLE = new PlanningAllowance(Long.MAX_VALUE, ThreadMeter.NONE);
+
+    private final Planner planner = new Planner();
+    private GraphVersion live = GraphVersion.EMPTY;
+    private int freeNumber = 1;
+
+    @Test
+    void aSearchIsStoppedBeforeItTakesTheHeap() {
+        assertThatThrownBy(() -> apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), SMALL + subqueries(100)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("over 1 MB");
+    }
+
+    @Test
+    void andOnceItHasTakenAMinute() {
+        apply(AMPLE, SMALL);
+
+        assertThatThrownBy(() -> apply(withChecksEvery(Duration.ofSeconds(1)), SMALL + subqueries(100)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("over 60 s");
+        assertThat(apply(AMPLE, SMALL + subqueries(2)).views()).containsOnlyKeys("small", "large");
+    }
+
+    @Test
+    void aRestoreIsGivenLonger() {
+        assertThat(apply(withChecksEvery(Duration.ofSeconds(10)), SMALL + subqueries(4))
+                        .views())
+                .containsOnlyKeys("small", "large");
+    }
+
+    @Test
+    void aViewCanBeDroppedWhateverTheOthersCost() {
+        apply(AMPLE, SMALL + subqueries(4));
+
+        String fewer = SMALL.lines().findFirst().orElseThrow() + subqueries(4);
+
+        assertThat(apply(withChecksEvery(Duration.ofDays(1)), fewer).views()).containsOnlyKeys("large");
+    }
+
+    private static PlanningAllowance withChecksEvery(Duration time) {
+        var nanos = new AtomicLong();
+        return new PlanningAllowance(Long.MAX_VALUE, ThreadMeter.of(() -> nanos.addAndGet(time.toNanos()), () -> 0));
+    }
+
+    private static String subqueries(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> "a > (SELECT avg(a + %1$d) FROM t y WHERE y.b = x.b + %1$d)".formatted(n))
+                .collect(Collectors.joining(" AND ", "CREATE VIEW large AS SELECT id FROM t x WHERE ", ";"));
+    }
+
+    private GraphVersion apply(PlanningAllowance allowance, String graph) {
+        var sources = List.of(new SourceFile("graph.sql", graph));
+        Plan plan = allowance.plan(
+                live,
+                new GraphText(live.sources()).editsTo(new GraphText(sources)),
+                () -> planner.plan(live, sources, new PlanOptions(false, false, true, Optional.empty()), freeNumber));
+        freeNumber = plan.nextFreeNumber();
+        live = plan.next();
+        return live;
+    }
+}

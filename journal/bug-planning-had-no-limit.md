@@ -1,0 +1,20 @@
+# Planning had no limit of time or memory
+
+**How it showed.** A chain of 15 views that each compare with an average of the last allocated 3.5 GB. That was garbage: 60 such views were planned in 9 s
+in a heap of 300 MB, as rows with many joins are sealed. But one view with 100 correlated subqueries had filled 180 MB of a heap of 200 after a minute, and was not done.
+
+**Cause.** `LayoutSearch` tries each lookup as the last join, and remembers every order that it has tried. Nothing counted that, and nothing could stop it.
+
+**Fix.** `JoinOrder` forgets its candidates once it has chosen, which were over half of the memory. What it still keeps is counted, and the planner asks
+`PlanningLimit` whether to go on whenever it makes rows or reasons about terms. `PlanningAllowance` refuses a request at a quarter of the coordinator's heap,
+or after a minute of processor time and a quarter of a second for each live view. The count was between 0.8 and 2.4 times the heap that was really in use.
+The examples count under 1 MB.
+
+Loading a live graph plans nothing. A request that only drops, and the rebuild of views that are set aside, have no limit. The first views of a cluster get an hour, for the sake of restores.
+
+**Tests.** `PlanningAllowanceTest`.
+
+**Cost.** A change that would have been planned in the end can now be refused, and on a slow coordinator sooner. No plan has changed.
+
+**Still open.** The search is as slow as it was (`LongChainTest`). Remembering the prover's answers took the chain of 12 from 1,160 MB to 437 MB, but not its growth, and was not kept.
+A narrower search would lay out live graphs differently.

@@ -1,0 +1,47 @@
+package dev.shunt.planner.form;
+
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Lets whoever asked for a plan stop the planner. Outside {@link #call}, planning has no limit. */
+public final class PlanningLimit {
+    private static final ScopedValue<PlanningLimit> CURRENT = ScopedValue.newInstance();
+    private static final int STEPS_BETWEEN_CHECKS = 64;
+
+    private final LongConsumer check;
+    private int steps;
+    private long keptBytes;
+
+    private PlanningLimit(LongConsumer check) {
+        this.check = check;
+    }
+
+    /** {@code check} is given the bytes that are {@linkplain #keep kept} every few milliseconds, and stops the planning by throwing. */
+    public static <T> T call(LongConsumer check, Supplier<T> planning) {
+        return ScopedValue.where(CURRENT, new PlanningLimit(check)).call(planning::get);
+    }
+
+    /** Counts what a search remembers, which can be far more than the plan has. */
+    public static void keep(long bytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().keptBytes += bytes;
+        }
+    }
+
+    /** All earlier searches have been let go. */
+    public static void release() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().keptBytes = 0;
+        }
+    }
+
+    /** For what every long loop of the planner comes through: making rows, and reasoning about terms. */
+    static void step() {
+        if (CURRENT.isBound()) {
+            PlanningLimit limit = CURRENT.get();
+            if (++limit.steps % STEPS_BETWEEN_CHECKS == 0) {
+                limit.check.accept(limit.keptBytes);
+            }
+        }
+    }
+}
