@@ -15,3 +15,11 @@ alone comes last (`JoinOrder.lastTests`), and the stores carry the columns that 
 **Test.** `JoinsOnKeysTest`.
 
 **Cost.** A key that fails now fails the view even if a later join would have dropped its row, as it may in PostgreSQL.
+
+## A function that is joined after a comma
+`FROM t, string_to_table(body, ' ') w JOIN notes ON note = w` was set aside for one long text. A `JOIN` binds more tightly than a comma, so the function and `notes` were taken
+for a lateral subquery, and that is joined back by its outer values: an index had the whole text with each word. `LateralFunction` now repeats the rows of `t` first, and
+then joins the rest, as with `CROSS JOIN`. `NodeLimitTest.theWordsOfOneTextCanBeJoined` shows it, and `queries.sql` compares the forms with PostgreSQL.
+Such a view is planned anew, and so is built again on an upgrade from `40f579d`.
+
+Still open: the same join inside a correlated subquery (`NodeLimitTest.andInASubquery`).

@@ -12,7 +12,7 @@ The examples count under 1 MB.
 
 Loading a live graph plans nothing. A request that only drops, and the rebuild of views that are set aside, have no limit. The first views of a cluster get an hour, for the sake of restores.
 
-**Tests.** `PlanningAllowanceTest`.
+**Tests.** `PlanningAllowanceTest`. On a node of 640 MB with one core, that view had no answer after 100 s, and is now refused after 29 s.
 
 **Cost.** A change that would have been planned in the end can now be refused, and on a slow coordinator sooner. No plan has changed.
 

@@ -152,6 +152,17 @@ SELECT d::date, d FROM generate_series(date '2024-01-31', date '2024-05-01', '1 
 SELECT id, g, o FROM t, generate_series(1, a) WITH ORDINALITY AS x (g, o)
 SELECT id, part FROM t LEFT JOIN LATERAL regexp_split_to_table(nullif(s, ''), 'a') part ON true
 SELECT id, g FROM t LEFT JOIN generate_series(a, 2) g ON g > id - 1
+SELECT * FROM t, generate_series(0, t.a) WITH ORDINALITY AS x (g, o) JOIN u ON u.a = g
+SELECT * FROM t, u JOIN generate_series(0, t.a) g ON u.a = g JOIN w ON w.k = u.id
+SELECT * FROM t, generate_series(0, t.a) g LEFT JOIN u ON u.a = g LEFT JOIN w ON w.k = u.id
+SELECT * FROM t, u RIGHT JOIN generate_series(0, t.a) g ON u.a = g
+SELECT * FROM t, u LEFT JOIN generate_series(0, t.a) g ON u.a = g
+SELECT * FROM t, w JOIN (generate_series(0, t.a) g (a) LEFT JOIN u USING (a)) ON w.k = g.a
+SELECT * FROM t, generate_series(0, t.a) g JOIN generate_series(1, t.id) h ON g = h
+SELECT * FROM t, generate_series(0, t.a) g JOIN LATERAL (SELECT * FROM u WHERE u.id = g) x ON true
+SELECT * FROM t JOIN (generate_series(0, t.a) g JOIN u ON u.a = g) ON u.id <> t.id
+SELECT * FROM t LEFT JOIN (generate_series(0, t.a) g JOIN u ON u.a = g) ON true
+SELECT id, (SELECT count(*) FROM w, generate_series(w.k, t.a) g JOIN u ON u.a = g AND u.id <> t.id) FROM t
 SELECT a, generate_series(1, a), unnest(ARRAY[s, 'z']), count(*) OVER () FROM t
 SELECT unnest(string_to_array(s, 'p')) AS part, count(*) FROM t GROUP BY 1
 SELECT a, g FROM (SELECT a FROM t INTERSECT ALL SELECT a FROM u) x, generate_series(0, a) g

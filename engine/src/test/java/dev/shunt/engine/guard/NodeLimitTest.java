@@ -79,9 +79,6 @@ class NodeLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The index of a join on a text's words holds the whole text with each word",
-            withExceptions = CompletionException.class)
     void theWordsOfOneTextCanBeJoined() {
         engine.within(SMALL);
         apply("SELECT count(*) FROM t, string_to_table(body, ' ') w JOIN notes ON note = w");
@@ -89,6 +86,36 @@ class NodeLimitTest {
         write(1, _ -> EngineRig.upsert(live.catalog().tables().get("notes"), 1L, "w7"));
 
         write(1, _ -> row(1, 0, words));
+
+        assertThat(read()).containsExactly("[1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "notes JOIN string_to_table(body, ' ') w ON note = w",
+                "string_to_table(body, ' ') w LEFT JOIN notes ON note = w",
+                "string_to_table(body, ' ') w JOIN notes ON note = w JOIN t other ON other.id = notes.id"
+            })
+    void soTheyCanInOtherOrders(String joined) {
+        assertWordsAreJoined("SELECT count(note) FROM t, " + joined);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A subquery is joined back by its outer values, so an index holds the whole text with each word",
+            withExceptions = CompletionException.class)
+    void andInASubquery() {
+        assertWordsAreJoined(
+                "SELECT sum((SELECT count(*) FROM string_to_table(body, ' ') w JOIN notes ON note = w)) FROM t");
+    }
+
+    private void assertWordsAreJoined(String view) {
+        engine.within(SMALL);
+        apply(view);
+        write(1, _ -> EngineRig.upsert(live.catalog().tables().get("notes"), 1L, "w7"));
+
+        write(1, _ -> row(1, 0, IntStream.range(0, 2_000).mapToObj(n -> "w" + n).collect(Collectors.joining(" "))));
 
         assertThat(read()).containsExactly("[1]");
     }

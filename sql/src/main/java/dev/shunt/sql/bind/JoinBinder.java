@@ -4,7 +4,6 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -25,7 +24,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** Binds one join whose sides are bound. */
 final class JoinBinder {
@@ -180,34 +178,16 @@ final class JoinBinder {
         if (lateral.isEmpty()) {
             return new Relation.Join(kind(), first, second, condition);
         }
-        if (second
-                        instanceof
-                        Relation.Project(Relation.Expand(Relation input, Expression count), List<Expression> columns)
-                && input.equals(Relations.ONE_EMPTY_ROW)
-                && (kind() == JoinKind.INNER || condition.equals(Expression.TRUE))) {
-            return Relations.filter(expanded(count, columns, lateral), List.of(condition));
+        var function = new LateralFunction(first, lateral);
+        Optional<Relation> expanded = kind() == JoinKind.INNER
+                ? function.crossJoin(second)
+                : function.leftJoin(second).filter(_ -> condition.equals(Expression.TRUE));
+        if (expanded.isPresent()) {
+            return Relations.filter(expanded.get(), List.of(condition));
         }
         var rows = environment.binding().buildOn(LateralInputs.marked(first));
         new Subquery(rows, second, lateral).joinLaterally(kind(), condition);
         return rows.relation();
-    }
-
-    /** A function of the left row needs no join: the row is repeated for each of its values, and in a left join at least once. */
-    private Relation expanded(Expression givenCount, List<Expression> columns, Map<Parameter, Expression> lateral) {
-        UnaryOperator<Expression> overLeft = value -> Expressions.replaceLeaves(
-                Expressions.shift(value, Relations.width(first)),
-                leaf -> leaf instanceof Parameter reference ? lateral.getOrDefault(reference, leaf) : leaf);
-        Expression count = overLeft.apply(givenCount);
-        boolean inner = kind() == JoinKind.INNER;
-        var repeated = new Relation.Expand(first, inner ? count : Calls.of(Function.GREATEST, count, Expression.ONE));
-        Expression exists = inner ? Expression.TRUE : Calls.of(Function.GREATER, count, new Constant(0L, Type.BIGINT));
-        return new Relation.Project(
-                repeated,
-                Lists.concatenate(
-                        Relations.columns(first),
-                        columns.stream()
-                                .map(column -> Aggregator.when(exists, overLeft.apply(column)))
-                                .toList()));
     }
 
     private JoinKind kind() {
