@@ -37,6 +37,13 @@ leaves a row that reads go on showing. Beside an `UPDATE`, deleting it first wou
 
 A statement that is run again after a conflict does not know its keys while it reads, so all within its bounds are locked for that time.
 
+## What a review found
+- **Loads of the same keys starved their other writers.** The next load took the locks in the moment that the last gave them up. A `DELETE`, which asks again and again,
+  and a statement that has to read again after its conflict, never came between. So once anybody has waited, no large load begins or reserves its place until
+  a second after that one can be read. A new coordinator does not know of this turn, so a failover can cost the writers one more load.
+- **`promote` judged failing rows at the frontier,** which stands before the load. So a held view that readers saw fail went live. It now judges the twins.
+- Reads at level 1 had lost their only test when `LargeTransactionIT` turned to twins. `ReadsDuringLoadTest` has those cases now, and `CostlyLoadTest` the two above.
+
 ## Tests
 - `CostlyLoadTest`: the two tests of these bugs and that of the restarted node, which were expected to fail; writes between the load's keys through crashes of
   every node, each taken and shown within 10 s; a held version; a locked key after a checkpoint and a crash of all.

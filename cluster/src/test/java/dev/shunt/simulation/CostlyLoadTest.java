@@ -290,6 +290,37 @@ class CostlyLoadTest {
         assertThat(lookUp.apply(FIRST_KEY + 1).locked()).isEmpty();
     }
 
+    /** Otherwise clients that load the same rows again and again would keep it waiting for ever. */
+    @Test
+    void aDeleteThatWaitedForARowOfALoadGoesBeforeTheNextLoad() {
+        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        CompletableFuture<Outcome> next = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        Store.Table orders = basis.catalog().tables().get("orders").store();
+        byte[] key = EngineRig.delete(orders, (long) FIRST_KEY).key();
+
+        while (await(client().gateway().pending(orders.id(), key)).locked().length > 0) {
+            assertThat(next).as("the next load").isNotDone();
+            world.runFor(ofMillis(50));
+        }
+        awaitInTime(client().write(basis, List.of(put("orders", FIRST_KEY))));
+
+        awaitReadable(first);
+        awaitInTime(next);
+    }
+
+    /** Its first try meets a conflict, and it can read the row again only once the load has been computed. */
+    @Test
+    void aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext() {
+        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        CompletableFuture<Outcome> next = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        List<Put> row = List.of(put("orders", FIRST_KEY, 1, 77, 1));
+        await(client().write(basis, row));
+        awaitReadable(first);
+
+        awaitInTime(client().write(basis, row));
+        awaitInTime(next);
+    }
+
     @Test
     @ExpectedToFail("P10: a write of a row that a large load writes too waits until the load has ended")
     void aWriteOfAKeyOfTheLoadIsTakenWithinTenSeconds() {
@@ -340,6 +371,24 @@ class CostlyLoadTest {
                         .ofTwins())
                 .isTrue();
         assertThat(world.counts()).containsKey("read: of a held version's twins");
+    }
+
+    @Test
+    void aHeldViewThatFailsOnARowWrittenDuringALoadIsNotPromoted() {
+        List<Put> mended = await(client().read(true, Duration.ZERO, "orders"::equals)).rows().get("orders").stream()
+                .map(row -> put("orders", row.getFirst(), 1, 1, 1))
+                .toList();
+        awaitReadable(pointOf(client().write(basis, mended)));
+        PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
+        MigrationReport held =
+                await(cluster.operator.follow(await(cluster.operator.begin(GRAPH.toggle(Feature.FAILING), hold))
+                        .orElseThrow()));
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        CommitPoint zero = pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 0, 1))));
+        world.runUntil("its epoch", PATIENCE, () -> ledger().latest().point().covers(zero));
+
+        assertThat(awaitInTime(cluster.operator.askToPromote(held.id())).problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("stays held"));
     }
 
     @Test

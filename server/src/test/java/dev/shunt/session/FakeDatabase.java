@@ -14,6 +14,7 @@ import dev.shunt.database.ScratchMap;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -40,12 +41,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -59,6 +62,8 @@ public final class FakeDatabase implements Database {
     private record Key(StoreId table, ByteBuffer bytes) {}
 
     private record Row(RowChange change, long writtenAt) {}
+
+    private record LargeLoad(String table, CommitPoint from, Map<Key, Row> before) {}
 
     private final Map<String, SourceOffset> sourceOffsets = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
@@ -74,6 +79,7 @@ public final class FakeDatabase implements Database {
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
     private Write lastWrite;
+    private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
     private Runnable beforeLookup = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
@@ -126,6 +132,15 @@ public final class FakeDatabase implements Database {
         };
     }
 
+    /** One without twins, as at feature level 1. It has no rows, and ends when somebody waits for it. */
+    public synchronized void beginLargeLoad(String table) {
+        largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed));
+    }
+
+    public synchronized boolean hasLargeLoad() {
+        return largeLoad.isPresent();
+    }
+
     public synchronized Write lastWrite() {
         return lastWrite;
     }
@@ -159,14 +174,19 @@ public final class FakeDatabase implements Database {
 
     @Override
     public synchronized Snapshot snapshot(CommitPoint atLeast) {
+        largeLoad = Optional.empty();
         if (atLeast.position() > publishedPosition) {
             published = committed;
             publishedPosition = position;
         }
         recent = catalog;
+        return pin(new CommitPoint(publishedPosition), published, Optional.empty());
+    }
+
+    private Snapshot pin(CommitPoint point, Map<Key, Row> rows, Optional<UnfinishedLoad> load) {
         openSnapshots.incrementAndGet();
         snapshotsTaken.incrementAndGet();
-        return new Pinned(new CommitPoint(publishedPosition), catalog, published);
+        return new Pinned(point, catalog, rows, load);
     }
 
     @Override
@@ -214,8 +234,27 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
-        return flush ? flushedSnapshot() : snapshot(atLeast);
+    public synchronized Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
+        return largeLoad.map(this::pinWithin).orElseGet(() -> flush ? flushedSnapshot() : snapshot(atLeast));
+    }
+
+    private Snapshot pinWithin(LargeLoad load) {
+        Set<String> below = Set.of(load.table, load.table + "_view");
+        Set<String> changed = storeIds.entrySet().stream()
+                .filter(table -> committed.values().stream()
+                        .anyMatch(row ->
+                                row.change.table().equals(table.getValue()) && row.writtenAt > load.from.position()))
+                .flatMap(table -> Set.of(table.getKey(), table.getKey() + "_view").stream())
+                .collect(Collectors.toSet());
+        return pin(
+                new CommitPoint(position),
+                committed,
+                Optional.of(new UnfinishedLoad(
+                        load.from,
+                        below,
+                        below,
+                        changed,
+                        Optional.of(() -> pin(load.from, load.before, Optional.empty())))));
     }
 
     @Override
@@ -357,8 +396,10 @@ public final class FakeDatabase implements Database {
         private final CommitPoint point;
         private final Catalog version;
         private final Map<Key, Row> rows;
+        private final Optional<UnfinishedLoad> load;
 
-        Pinned(CommitPoint point, Catalog version, Map<Key, Row> rows) {
+        Pinned(CommitPoint point, Catalog version, Map<Key, Row> rows, Optional<UnfinishedLoad> load) {
+            this.load = load;
             this.point = point;
             this.version = version;
             this.rows = rows;
@@ -386,6 +427,11 @@ public final class FakeDatabase implements Database {
         @Override
         public List<SetAside> setAside() {
             return List.of();
+        }
+
+        @Override
+        public Optional<UnfinishedLoad> unfinishedLoad() {
+            return load;
         }
 
         @Override

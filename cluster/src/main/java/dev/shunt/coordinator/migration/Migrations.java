@@ -16,6 +16,7 @@ import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.MigrationHistory;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -79,7 +80,13 @@ public final class Migrations {
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
-        List<RowFailure> failures = term.state().published().failures();
+        // During a large load the frontier stands still, and only twins show what has been written since.
+        List<RowFailure> failures = term.ledger()
+                .interim()
+                .filter(epoch -> epoch.twins().isPresent())
+                .map(Interim::publication)
+                .orElseGet(() -> term.state().published())
+                .failures();
         return held.get()
                 .obstacle(failures)
                 .or(() -> held.get()

@@ -72,7 +72,7 @@ public final class DeleteLocks {
 
     /** A reservation holds back the commit of whoever has counted a row within its bounds, so it lets those end first. */
     public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request, LoadKeeper loads) {
-        if (!loads.canReserve(request)) {
+        if (!loads.canReserve(request) || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))) {
             return CompletableFuture.completedFuture(false);
         }
         var holder = new WritePart.Id(0, request.load());

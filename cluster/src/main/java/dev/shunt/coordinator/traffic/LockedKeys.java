@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class LockedKeys {
     private static final Logger LOG = LoggerFactory.getLogger(LockedKeys.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    /** From when a load can be read. It is enough for a statement that has met a conflict to run again. */
+    private static final Duration TURN = Duration.ofSeconds(1);
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -33,6 +35,8 @@ public final class LockedKeys {
 
     private Optional<LoadLocks> locks = Optional.empty();
     private Optional<CompletableFuture<KeyHashes>> keys = Optional.empty();
+    /** Present if somebody has waited for a large load's keys: when that load was last seen unfinished. */
+    private Optional<Duration> turnFrom = Optional.empty();
 
     LockedKeys(LeaderTerm term, Roster roster) {
         this.term = term;
@@ -46,6 +50,14 @@ public final class LockedKeys {
             forget();
             locks = now;
         }
+        turnFrom = turnFrom.map(from ->
+                        term.ledger().hasUnpublishedLargeLoad() ? term.loop().now() : from)
+                .filter(from -> term.loop().since(from).compareTo(TURN) < 0);
+    }
+
+    /** Whether the next large load must wait. If it took the same keys at once, their other writers might never get them. */
+    boolean owesATurn() {
+        return turnFrom.isPresent();
     }
 
     /** Empty if the part must wait. Otherwise it gives what the log must be told for the part to be taken, if anything. */
@@ -67,6 +79,7 @@ public final class LockedKeys {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
         }
         waiting.add(part.transaction());
+        turnFrom = Optional.of(term.loop().now());
         return Optional.empty();
     }
 
@@ -78,11 +91,15 @@ public final class LockedKeys {
 
     /** Those of these keys that are locked, or may be. */
     long[] among(KeyBounds bounds, long[] hashes) {
-        return locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps))
+        long[] locked = locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps))
                 .map(held -> Arrays.stream(hashes)
                         .filter(hash -> held.rows().isEmpty() || !areFree(new long[] {hash}, held))
                         .toArray())
                 .orElseGet(() -> new long[0]);
+        if (locked.length > 0) {
+            turnFrom = Optional.of(term.loop().now());
+        }
+        return locked;
     }
 
     void forget() {

@@ -97,7 +97,10 @@ public final class WriteIntake {
 
     public CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
         // A load that needs a pause is large, or nearly so, and could not commit at once behind another.
-        if (request.pauseFor().isEmpty() || pause.isPresent() || term.ledger().hasLargeLoad()) {
+        if (request.pauseFor().isEmpty()
+                || pause.isPresent()
+                || term.ledger().hasLargeLoad()
+                || lockedKeys.owesATurn()) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -213,7 +216,7 @@ public final class WriteIntake {
 
     private boolean isHeldBackByLargeLoad(WritePart part) {
         if (part.load().filter(this::isLarge).filter(this::isNewAndUnreserved).isPresent()
-                && term.ledger().hasMigrationWaitingForLoads()) {
+                && (term.ledger().hasMigrationWaitingForLoads() || lockedKeys.owesATurn())) {
             return true;
         }
         long slackRows = Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));

@@ -128,12 +128,16 @@ public final class Operator {
 
     /** Returns once the migration has ended. */
     public CompletableFuture<MigrationReport> promote(long migration) {
-        audit.promoting(migration);
-        return run(MigrationApi.PROMOTE, new Watch(migration)).thenCompose(reply -> {
+        return askToPromote(migration).thenCompose(reply -> {
             world.check(reply.problem().isEmpty(), "a promotion was refused: %s", reply);
             MigrationReport report = reply.migration().orElseThrow();
             return report.phase().hasEnded() ? follow(report) : promote(migration);
         });
+    }
+
+    public CompletableFuture<ApplyReply> askToPromote(long migration) {
+        audit.promoting(migration);
+        return run(MigrationApi.PROMOTE, new Watch(migration));
     }
 
     public CompletableFuture<MembershipApi.AddReply> addNode(String endpoint, String host) {
