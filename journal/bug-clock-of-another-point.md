@@ -13,4 +13,6 @@ coordinator writes them from the migration's beginning.
 **Tests.** `StoppedClockTest`, `LedgerTest.aViewThatIsSetAsideKeepsAnImageOfTheClock`, `ClockIT.theFirstClockTicksWhileItIsHeld`.
 
 **Cost.** Both change what the ledger derives, so they wait for feature level 2, but for a rebuild's image, which is part of its plan.
-At level 1 a view that uses the time on read is refused while it is set aside, and M11 remains.
+At level 1 a view that uses the time on read is refused while it is set aside. And no ledger may take the early ticks there, as those of 40f579d
+would not. So a hold or backfill that brings the first clock is refused before it starts (`FirstClock`, `SemanticsTest`). M11 remains for one that the old
+release admitted, and for a second after the cluster's own rebuild of a view that newly needs the clock.

@@ -45,8 +45,9 @@ was set aside. A migration that waited for room overlapped nothing, so later one
 **Still open.** The rebuild waits for a migration with a window, or that has stopped views. A new join can still be refused for a hot key.
 
 In one run of `mixture` after this fix no rebuild waited for 30 s, but an `apply` ended just after 240 s. It was queued for 72 s, lost 22 s by making way, and
-built for 144 s, within its bound. It shared nothing with the rebuild. After an edit of a join, though, the next plan of any view gives that join's stores other
-inputs, so all plans overlap there until one has gone live (`UnrelatedPlansTest`). The planner should leave the inputs of untouched stores as they are.
+built for 144 s, within its bound. It shared nothing with the rebuild. After an edit of a join, though, the next plan of any view gave that join's stores other
+inputs, so all plans overlapped there until one had gone live. Now `Transition` rewires a store that serves no edited view only if that frees something
+(`UnrelatedPlansTest`). The cost is that such a store may keep a lookup that it could do without, until its view is next edited.
 
 While heavy writes outpace a build, the migration does not end. Each of them can only be taken by another backfill, so its view can catch up only if writers
 are held back. Swapping it in unbuilt would replace a fresh view by one that cannot be read, and a rollback would abandon it. What is left to try is to let

@@ -11,9 +11,9 @@ them before any generation starts:
 
 - The ledger has those that built the stores. A coordinator with others sets aside each store that uses anything in which they
   differ, with no freeze, and then records its own. The cluster builds those views again from their text. A running migration that
-  builds on such a store is rolled back.
-- It also plans the live text again. A view that would now be planned otherwise loses its own stores, and so does
-  every store with a `CHAR` column that a patch may have touched (S2). One with no such store is replaced by a migration of the cluster's.
+  builds on such a store begins again once the nodes agree. At level 1 it is rolled back, as the log has no step for that.
+- It also plans the live text again. A view that may now have other rows loses its own stores, and so does
+  every store with a `CHAR` column that a patch may have touched (S2). Others that differ are replaced by a migration of the cluster's.
 - Each node says its own. While a shard's leader differs from the coordinator, the stores that use the difference stay set aside.
 - A coordinator of the last release asks nobody. A newer node that was not asked blames those stores in its first epoch, so that the
   old coordinator sets them aside.
@@ -37,6 +37,27 @@ that was down, or a quick `apply`, left it at level 1 until somebody ran `upgrad
   and builds those views again.
 - A node reads all zones when it starts.
 
-**Not covered.** A view with no state that is planned otherwise now is read in its old form for the moment until that migration has
-swapped, and keeps it if the coordinator is lost just then, at level 2. `apply --full-refresh` mends it.
+**Not covered.** A wrong view with no store of its own is read in its old form until that migration has swapped: only stores can be set aside.
 If *all* nodes go back to the last release at once, it does not know what was built since.
+
+## Right views were set aside, and their migrations rolled back
+**How it showed.** In `promises/run ./shunt upgrade`, a join of integers could not be read for 14 s, and its admitted migration was rolled back.
+Planned by 40f579d, seven of larkspur's views would have gone the same way. And a failover just after an upgrade left a view in its old form for good.
+
+**Cause.** Any store that the new plan lacked was set aside. Here that was a check, as a join's key is now watched over one side's rows.
+The replacement was tried once, and only the coordinator's memory said that it was due.
+
+**Fix.**
+- `OutdatedViews` proves a view's rows right if it has the normal form that this release gives its text, with or without the guards against
+  failures. Such a view stays live, its migration goes on, and other edits leave it alone (`SettledViews`). One that gains a check of JSON has no such proof.
+- A view without the proof that reads right stores wrongly, as `GROUP BY x, ROLLUP (y)` over one column did, now loses those that only it needs. It was served.
+- `Replanning` replaces the rest, tries until that is done, and looks again when a migration of the old release ends. Until then the ledger has
+  `Semantics.inheritsPlans`, so the next coordinator goes on.
+- A version for which 40f579d saw no need of a clock, having dropped an order by `now() - at`, could not be edited before its rebuild. It now can.
+
+Of larkspur, parcels and bramble as 40f579d first plans them, nothing is set aside now.
+
+**Tests.** `OutdatedViewsTest`, on versions that 40f579d planned, and `SemanticsTest`.
+
+**Costs.** A component of `Semantics` at level 2. A coordinator that finds a view in another form plans the graph a second time before its first generation.
+Until it is replaced, which waits for any hold, a right view can still fail on rows that nothing uses, as it did before.

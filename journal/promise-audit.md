@@ -408,7 +408,7 @@ under half of what the others get, and other work took the machine's load to 94.
 
 **(ae) The upgrade stopped a right view, and rolled its migration back.** The first coordinator of the new release set aside a view of whole numbers, with a join on
 a formula and a left join, as "computed by another release". It could not be read for 14 s, and its admitted patch exited with 4. No flag allowed a stop. Most likely the new
-planner plans it otherwise (`OutdatedViews`). The documents allow the setting aside, but P55 says that no migration is lost.
+planner plans it otherwise (`OutdatedViews`). The documents allow the setting aside, but P55 says that no migration is lost. [It has been fixed since](bug-state-under-other-semantics.md#right-views-were-set-aside-and-their-migrations-rolled-back).
 
 **(af) After each failover the Kafka source took 6 to 21 s to read again**, so its views lagged by up to 34.9 s, which was during a reset. Twice it retried while the broker was up, as `describeConfigs`
 had timed out after 5 s. The check holds Kafka's records to P3's 10 s, though the documents promise only that the lag is told. The 52.1 s include 40 s of the broker's outage:

@@ -13,6 +13,7 @@ import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.QueueRunner;
+import dev.shunt.coordinator.migration.Replanning;
 import dev.shunt.coordinator.migration.RetentionTimer;
 import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.coordinator.migration.Starter;
@@ -62,6 +63,7 @@ final class Coordinator {
     private final Migrations migrations;
     private final QueueRunner queue;
     private final SetAsideRebuilds rebuilds;
+    private final Replanning replanning;
     private final BulkFallback fallback;
     private final RetentionTimer retention;
     private final Monitor monitor;
@@ -86,9 +88,10 @@ final class Coordinator {
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, generations);
         var starter = new Starter(term);
-        queue = new QueueRunner(term, admissions, starter);
+        queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
         rebuilds = new SetAsideRebuilds(term, semantics, intake::apply);
+        replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
@@ -209,6 +212,7 @@ final class Coordinator {
             queue.review();
         }
         rebuilds.review(generations.isServing());
+        replanning.review(generations.isServing());
         fallback.review();
         retention.review();
         layouts.review();

@@ -1,8 +1,13 @@
 package dev.shunt.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import dev.shunt.admin.Problem;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Semantics;
@@ -15,6 +20,7 @@ import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.OutdatedViews;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Planner;
@@ -27,6 +33,7 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -100,28 +108,179 @@ class SemanticsTest {
 
     @Test
     void aViewThatWasPlannedOtherwiseIsPlannedAgain() {
-        assertIsPlannedAgain(new Rehearsal(1), false);
+        assertIsPlannedAgain(new Rehearsal(1), _ -> false);
+    }
+
+    @Test
+    void aViewThatWasPlannedOtherwiseIsPlannedAgainThoughTheCoordinatorIsLost() {
+        assertIsPlannedAgain(new Rehearsal(1), new Step.AdoptSemantics(OWN)::equals);
+    }
+
+    @Test
+    void soItIsIfTheCoordinatorIsLostAsSoonAsItHasRecordedAnything() {
+        assertIsPlannedAgain(
+                new Rehearsal(1),
+                step -> step instanceof Step.AdoptSemantics(Semantics recorded)
+                        && recorded.zones().equals(OWN.zones()));
+    }
+
+    @Test
+    void aMigrationToAViewWithOtherChecksGoesOnAndTheViewIsReplacedAfterwards() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        long id = beginAViewWithOtherChecks(rehearsal);
+
+        failOver(rehearsal);
+
+        assertThat(rehearsal.cluster.state().journal().history().entries())
+                .filteredOn(ended -> ended.report().id() >= id)
+                .extracting(ended -> ended.report().phase())
+                .containsExactly(Phase.DONE, Phase.DONE);
+        assertThat(outdatedViews(rehearsal)).isEmpty();
+    }
+
+    /** The audit lets nothing be set aside. */
+    @Test
+    void aViewWithOtherChecksStaysLiveAndIsReplacedThoughTheFirstAttemptIsRolledBack() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        beginAViewWithOtherChecks(rehearsal);
+        rehearsal.world.runUntil(
+                "its end",
+                Calm.PATIENCE,
+                () -> rehearsal.cluster.state().journal().running().isEmpty());
+        rehearsal.crashAWhile(rehearsal.cluster.log.leader().orElseThrow());
+        rehearsal.world.runUntil(
+                "the replacement",
+                Calm.PATIENCE,
+                () -> !rehearsal.cluster.state().journal().running().isEmpty());
+
+        rehearsal.cancelNow();
+
+        rehearsal.world.runFor(Duration.ofSeconds(1));
+        assertThat(outdatedViews(rehearsal)).isNotEmpty();
+        rehearsal.world.runFor(Duration.ofSeconds(30));
+        assertThat(outdatedViews(rehearsal)).isEmpty();
+    }
+
+    @Test
+    void aMigrationBeginsAgainIfAnotherReleaseHasBuiltAPartOfIt() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        cluster.audits.migrations().expectOtherSemantics();
+        MigrationReport begun =
+                rehearsal.await(cluster.operator.begin(Change.GREEN.target())).orElseThrow();
+        assertThat(begun.phase()).isEqualTo(Phase.FILLING);
+        Set<StoreId> hidden = rehearsal.migration().footprint().addedStores();
+        cluster.log.replay(
+                new Entry(cluster.log.term(), new Step.AdoptSemantics(new Semantics(OWN.version() + 1, OWN.zones()))));
+        rehearsal.world.runUntil(
+                "the other release",
+                Calm.PATIENCE,
+                () -> !cluster.log.witness().semantics().equals(OWN));
+
+        failOver(rehearsal);
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+        assertThat(derivedStores(rehearsal)).doesNotContainAnyElementsOf(hidden);
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     @Test
     @ExpectedToFail(
-            value = "A failover just after an upgrade leaves a view with no state to discard as it was planned before",
+            value = "K4: until the upgrade is finished, a failover rolls back a migration that uses a mended function",
             withExceptions = AssertionError.class)
-    void aViewThatWasPlannedOtherwiseIsPlannedAgainThoughTheCoordinatorIsLost() {
-        assertIsPlannedAgain(new Rehearsal(1), true);
+    void soItDoesAtTheFirstFeatureLevel() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.audits.migrations().expectOtherSemantics();
+        var added = cluster.operator.addView("extra", "SELECT count(*) FROM orders WHERE amount::text ~ '1'");
+        rehearsal.world.runUntil(
+                "its beginning",
+                Calm.PATIENCE,
+                () -> !cluster.state().journal().running().isEmpty());
+
+        failOver(rehearsal);
+
+        assertThat(rehearsal.await(added).phase()).isEqualTo(Phase.DONE);
     }
 
-    private static void assertIsPlannedAgain(Rehearsal rehearsal, boolean losesCoordinator) {
+    @Test
+    void theFirstClockIsNeitherBuiltNorHeldWhileItCannotTick() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        rehearsal.cluster.traffic.stop();
+        var usual = new PlanOptions(false, false, false, Optional.empty());
+        String stateless = "SELECT now()";
+
+        assertThat(refusalOf(stateless, usual.holding(true), rehearsal))
+                .get(STRING)
+                .contains("upgrade --finish");
+        assertThat(refusalOf("SELECT amount, count(*), now() FROM orders GROUP BY 1", usual, rehearsal))
+                .get(STRING)
+                .contains("upgrade --finish");
+        assertThat(refusalOf(stateless, usual, rehearsal)).isEmpty();
+    }
+
+    private static Optional<String> refusalOf(String query, PlanOptions options, Rehearsal rehearsal) {
+        return rehearsal
+                .await(rehearsal.cluster.operator.offerView("extra", query, options))
+                .problem()
+                .map(Problem::message);
+    }
+
+    private static List<String> outdatedViews(Rehearsal rehearsal) {
+        Journal journal = rehearsal.cluster.state().journal();
+        return OutdatedViews.of(journal.live(), new Planner(), journal.firstFreeNumber())
+                .views();
+    }
+
+    /** As if another release had planned a new view, and given its check another form. */
+    private static long beginAViewWithOtherChecks(Rehearsal rehearsal) {
+        // The model does not know the view, so nobody may read it.
+        rehearsal.cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        Journal journal = rehearsal.cluster.state().journal();
+        GraphVersion now = addingAViewThatDividesBy("amount + 1000", journal).next();
+        Plan plan = addingAViewThatDividesBy("amount + 2000", journal);
+        GraphVersion next = plan.next();
+        var other = new GraphVersion(
+                next.number(), now.sources(), next.catalog(), next.dataflow(), next.labels(), now.views(), 0);
+        assertThat(OutdatedViews.of(other, new Planner(), plan.nextFreeNumber()))
+                .isEqualTo(new OutdatedViews(List.of("extra"), List.of(), Set.of()));
+        rehearsal.cluster.audits.migrations().expectReplanning();
+        begin(
+                new Plan(plan.tables(), plan.transition(), other, plan.nextFreeNumber(), plan.work()),
+                "extra",
+                rehearsal);
+        rehearsal.world.runUntil(
+                "its beginning",
+                Calm.PATIENCE,
+                () -> !rehearsal.cluster.state().journal().running().isEmpty());
+        return journal.lastMigration() + 1;
+    }
+
+    /** Only its check shows the quotient. */
+    private static Plan addingAViewThatDividesBy(String divisor, Journal journal) {
+        var sources = new ArrayList<>(journal.live().sources());
+        sources.add(new SourceFile("extra.sql", """
+                CREATE MATERIALIZED VIEW extra AS
+                SELECT customer FROM (SELECT customer, sum(1 / (%s)) FROM orders GROUP BY 1) o;""".formatted(divisor)));
+        var options = new PlanOptions(false, false, false, Optional.empty());
+        return new Planner().plan(journal.live(), sources, options, journal.firstFreeNumber());
+    }
+
+    private static void assertIsPlannedAgain(Rehearsal rehearsal, Predicate<Step> losesCoordinator) {
         SimulatedCluster cluster = rehearsal.cluster;
         // The audit takes a migration without edits only once something has been set aside.
         failOverFrom(new Semantics(OWN.version() + 1, OWN.zones()), rehearsal);
         ViewDigest right = cluster.state().journal().live().views().get("by_customer");
         recordOtherColumnsFor("by_customer", rehearsal);
-        var strikes = new AtomicBoolean(losesCoordinator);
+        var strikes = new AtomicBoolean(true);
         rehearsal.world.watch(new Observer() {
             @Override
             public void committed(Commit commit) {
-                if (commit.entry().step().equals(new Step.AdoptSemantics(OWN)) && strikes.getAndSet(false)) {
+                if (losesCoordinator.test(commit.entry().step()) && strikes.getAndSet(false)) {
                     var coordinator = cluster.log.leader().orElseThrow();
                     rehearsal.world.after(Duration.ZERO, () -> {
                         cluster.crash(coordinator);
@@ -156,7 +315,26 @@ class SemanticsTest {
                         old.text(), old.rows(), other.views().get(view).columns(), old.inputs()));
         var next = new GraphVersion(
                 live.number() + 1, live.sources(), other.catalog(), live.dataflow(), live.labels(), views, 0);
-        var plan = new Plan(List.of(), live.dataflow(), next, journal.firstFreeNumber(), Map.of(), Optional.empty());
+        begin(
+                new Plan(List.of(), live.dataflow(), next, journal.firstFreeNumber(), Map.of(), Optional.empty()),
+                view,
+                rehearsal);
+        rehearsal.world.runUntil(
+                "the other form",
+                Calm.PATIENCE,
+                () -> rehearsal
+                        .cluster
+                        .state()
+                        .journal()
+                        .live()
+                        .views()
+                        .get(view)
+                        .equals(views.get(view)));
+    }
+
+    private static void begin(Plan plan, String view, Rehearsal rehearsal) {
+        Journal journal = rehearsal.cluster.state().journal();
+        GraphVersion live = journal.live();
         var migration = new Migration(
                 journal.lastMigration() + 1,
                 new Submission("other", "", "ann", Optional.empty(), Optional.empty(), false, false, 0),
@@ -172,17 +350,6 @@ class SemanticsTest {
                 Optional.empty());
         rehearsal.cluster.log.replay(
                 new Entry(rehearsal.cluster.log.term(), new Step.BeginMigration(migration, journal.firstFreeNumber())));
-        rehearsal.world.runUntil(
-                "the other form",
-                Calm.PATIENCE,
-                () -> rehearsal
-                        .cluster
-                        .state()
-                        .journal()
-                        .live()
-                        .views()
-                        .get(view)
-                        .equals(views.get(view)));
     }
 
     private static void failOverFrom(Semantics earlier, Rehearsal rehearsal) {

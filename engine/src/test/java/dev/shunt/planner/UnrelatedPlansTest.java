@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two views of other tables are added, each by a plan of its own. Neither should have to wait for the other. */
 class UnrelatedPlansTest {
@@ -39,9 +38,6 @@ class UnrelatedPlansTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After an edit of a join, every plan gives its stores other inputs, and so overlaps every other",
-            withExceptions = AssertionError.class)
     void norDoTheyAfterAnEditOfAJoin() {
         apply(3);
         apply(4);

@@ -10,15 +10,24 @@ import java.util.Map;
  *
  * @param version raised by a release that changes what some function gives, or what some text is planned as
  * @param zones a hash of the rules of each region, by {@link Zone#regionOf}
+ * @param inheritsPlans only in the ledger: whether some view may still be read as other semantics have planned it
  */
-public record Semantics(int version, Map<String, Long> zones) {
+public record Semantics(int version, Map<String, Long> zones, boolean inheritsPlans) {
     /** That of the releases which did not say theirs. */
     public static final Semantics UNRECORDED = new Semantics(1, Map.of());
 
     private static final int VERSION = 2;
 
+    public Semantics(int version, Map<String, Long> zones) {
+        this(version, zones, false);
+    }
+
     public static Semantics ofThisProcess() {
         return Own.SEMANTICS;
+    }
+
+    public Semantics inheritingPlans() {
+        return new Semantics(version, zones, true);
     }
 
     /** The stores whose own inputs may give other rows under the other semantics. */

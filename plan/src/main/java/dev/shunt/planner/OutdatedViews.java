@@ -5,21 +5,29 @@ import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What was planned under other semantics in a way that it would not be now. It is found by planning the
  * same text again, with none of the {@link SettledViews}.
  *
- * @param stores those that must not be used any more
+ * <p>Such a view may stay in use until it is replaced if its rows are proved right: it has the normal form that this release
+ * gives its text, with or without the guards against failures. Its checks may differ, as those decide only whether it fails on
+ * rows that SQL leaves open.
+ *
+ * @param doubtful those of the views that lack this proof
+ * @param stores theirs, which must not be used any more
  */
-public record OutdatedViews(List<String> views, Set<StoreId> stores) {
-    public static final OutdatedViews NONE = new OutdatedViews(List.of(), Set.of());
+public record OutdatedViews(List<String> views, List<String> doubtful, Set<StoreId> stores) {
+    public static final OutdatedViews NONE = new OutdatedViews(List.of(), List.of(), Set.of());
 
     /** A version's own text is planned again only with these. Nothing was edited, so nothing is refreshed for that. */
     public static final PlanOptions OPTIONS = new PlanOptions(true, false, false, Optional.empty());
@@ -30,33 +38,78 @@ public record OutdatedViews(List<String> views, Set<StoreId> stores) {
                 .map(TableChange::name)
                 .filter(version.views()::containsKey)
                 .toList();
-        Map<StoreId, Store> all = version.dataflow().storesById();
-        var stores = new LinkedHashSet<StoreId>();
-        for (String view : views) {
-            Catalog.Readable planned = plan.next().catalog().relations().get(view);
-            version.catalog()
-                    .relations()
-                    .get(view)
-                    .stores()
-                    .filter(store -> all.get(store) instanceof Store.Derived
-                            && (planned == null || planned.stores().noneMatch(store::equals)))
-                    .forEach(stores::add);
+        var otherwise = new ArrayList<>(views);
+        otherwise.removeIf(view -> hasOneForm(view, version, plan.next()));
+        if (!otherwise.isEmpty()) {
+            unguarded(version, firstFreeNumber)
+                    .ifPresent(plain -> otherwise.removeIf(view -> hasOneForm(view, version, plain)));
         }
-        return new OutdatedViews(views, stores);
+        List<String> doubtful = views.stream()
+                .filter(view -> otherwise.contains(view) || gainsACheckOfJson(view, version, plan.next()))
+                .toList();
+        var stores = new LinkedHashSet<StoreId>();
+        doubtful.forEach(view -> stores.addAll(storesToStop(view, doubtful, version, plan.next())));
+        return new OutdatedViews(views, doubtful, stores);
+    }
+
+    /** Those that it would no longer read. If it only reads them wrongly, then those that no other view needs. */
+    private static List<StoreId> storesToStop(
+            String view, List<String> doubtful, GraphVersion live, GraphVersion next) {
+        Map<StoreId, Store> all = live.dataflow().storesById();
+        Catalog.Readable planned = next.catalog().relations().get(view);
+        List<StoreId> read = live.catalog()
+                .relations()
+                .get(view)
+                .stores()
+                .filter(store -> all.get(store) instanceof Store.Derived)
+                .toList();
+        List<StoreId> dropped = read.stream()
+                .filter(store -> planned == null || planned.stores().noneMatch(store::equals))
+                .toList();
+        return !dropped.isEmpty()
+                ? dropped
+                : read.stream()
+                        .filter(store -> doubtful.containsAll(Downstream.views(
+                                Downstream.of(List.of(store), List.of(live.dataflow())), live.catalog())))
+                        .toList();
+    }
+
+    private static Optional<GraphVersion> unguarded(GraphVersion version, int firstFreeNumber) {
+        try {
+            return Optional.of(Planner.unguarded()
+                    .plan(version, version.sources(), OPTIONS, firstFreeNumber)
+                    .next());
+        } catch (Refusal | SqlException provesNothing) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean hasOneForm(String view, GraphVersion one, GraphVersion other) {
+        return one.views().get(view).equals(other.views().get(view))
+                && one.catalog().fields(view).equals(other.catalog().fields(view));
+    }
+
+    /** Without that check, a bad escape has given NULL in place of an error. */
+    private static boolean gainsACheckOfJson(String view, GraphVersion live, GraphVersion next) {
+        Map<StoreId, Store> stores = next.dataflow().storesById();
+        return Stream.ofNullable(next.catalog().relations().get(view))
+                .flatMap(planned -> planned.checks().stream())
+                .filter(check -> !live.catalog().relations().get(view).checks().contains(check))
+                .anyMatch(check -> hasColumnOf(stores.get(check), Type.Kind.JSON));
     }
 
     /** Before semantics were recorded, a patch could leave rows that differed only in padding. Nothing says if one did. */
     public static List<StoreId> perhapsPatchedWrongly(GraphVersion version) {
         return version.dataflow().stores().stream()
-                .filter(store -> version.number() > 1 && holdsPaddedText(store))
+                .filter(store -> version.number() > 1 && hasColumnOf(store, Type.Kind.CHAR))
                 .map(Store::id)
                 .toList();
     }
 
-    private static boolean holdsPaddedText(Store store) {
+    private static boolean hasColumnOf(Store store, Type.Kind kind) {
         return store instanceof Store.Derived derived
                 && derived.inputs().stream()
                         .flatMap(input -> input.flow().columns().stream())
-                        .anyMatch(column -> column.type().kind() == Type.Kind.CHAR);
+                        .anyMatch(column -> column.type().kind() == kind);
     }
 }

@@ -2,7 +2,6 @@ package dev.shunt.planner;
 
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
@@ -12,6 +11,7 @@ import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
@@ -42,6 +42,12 @@ public final class Planner {
     /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
     public Planner taking(Precautions others) {
         return new Planner(reader, normalizer, others);
+    }
+
+    /** Its views have the same rows. It only takes no care to keep them from failing on rows that nothing uses. */
+    static Planner unguarded() {
+        return new Planner(
+                new GraphReader(Subqueries.UNGUARDED), GraphNormalizer.withoutEarlyFilters(), Precautions.NONE);
     }
 
     /** The definitions in some files. For the files that were last planned, nothing is parsed again. */
@@ -117,8 +123,12 @@ public final class Planner {
     /** Seldom needed, and so not remembered. */
     private static List<NormalView> formsOf(GraphVersion live, SharedGroups sharing) {
         try {
-            List<ViewDefinition> views = new GraphReader().read(live.sources()).views();
-            return new GraphNormalizer().normalize(live.catalog().tables(), views, sharing, Set.of());
+            Graph graph = new GraphReader().read(live.sources());
+            // The release that planned it may have seen no need for the clock.
+            return graph.tables().stream()
+                            .allMatch(table -> live.catalog().tables().containsKey(table.name()))
+                    ? new GraphNormalizer().normalize(live.catalog().tables(), graph.views(), sharing, Set.of())
+                    : List.of();
         } catch (SqlException noLongerValid) {
             return List.of();
         }

@@ -134,7 +134,20 @@ final class Planning {
                                 .flatMap(reading -> reading.checks.stream())
                                 .distinct()
                                 .toList(),
+                        edited(),
                         retainMillis > 0));
+    }
+
+    /** The live views that go, or get another text or form. */
+    private Set<String> edited() {
+        var names = new HashSet<>(live.views().keySet());
+        views.stream()
+                .filter(view -> !isEdited(view)
+                        && (settled.contains(view.name())
+                                || live.views().get(view.name()).hasFormOf(view)))
+                .map(NormalView::name)
+                .forEach(names::remove);
+        return names;
     }
 
     private int takeNumber() {

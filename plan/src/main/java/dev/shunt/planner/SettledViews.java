@@ -4,11 +4,13 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.reuse.Label;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -29,7 +31,10 @@ final class SettledViews {
             Map<String, Catalog.Writable> tables,
             List<NormalView> desired,
             Supplier<List<NormalView>> liveForms) {
-        if (!hasDrifted(live, tables, desired)) {
+        Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toSet());
+        Predicate<NormalView> isAsBuilt = view -> live.views().get(view.name()).hasFormOf(view)
+                && view.hazards().stream().map(NormalView.Hazard::checkId).allMatch(stored::contains);
+        if (!hasDrifted(live, tables, desired, isAsBuilt)) {
             return Set.of();
         }
         List<NormalView> earlier = liveForms.get();
@@ -39,21 +44,24 @@ final class SettledViews {
         return desired.stream()
                 .filter(view -> before.containsKey(view.name()) && hasOneForm(before.get(view.name()), view))
                 .filter(view -> watchedBefore.get(view.name()).equals(watchedAfter.get(view.name())))
-                .filter(view -> !live.views().get(view.name()).hasFormOf(view))
+                .filter(isAsBuilt.negate())
                 .map(NormalView::name)
                 .collect(Collectors.toSet());
     }
 
-    /** Whether a view has another form than it was built under, though neither its text nor the form of an input has changed. */
+    /** Whether a view has another form or other checks than it was built under, though neither its text nor the form of an input has changed. */
     private static boolean hasDrifted(
-            GraphVersion live, Map<String, Catalog.Writable> tables, List<NormalView> desired) {
+            GraphVersion live,
+            Map<String, Catalog.Writable> tables,
+            List<NormalView> desired,
+            Predicate<NormalView> isAsBuilt) {
         var untouched = new HashSet<>(tables.keySet());
         untouched.removeIf(
                 name -> !tables.get(name).equals(live.catalog().tables().get(name)));
         for (NormalView view : desired) {
             ViewDigest digest = live.views().get(view.name());
             if (digest != null && untouched.containsAll(view.inputs())) {
-                if (digest.hasFormOf(view)) {
+                if (isAsBuilt.test(view)) {
                     untouched.add(view.name());
                 } else if (digest.isOf(view.definition())) {
                     return true;
@@ -77,9 +85,7 @@ final class SettledViews {
         var hazards = new HashMap<String, Set<Identity>>();
         for (NormalView view : views) {
             var all = new HashSet<Identity>();
-            view.hazards()
-                    .forEach(hazard ->
-                            all.add(hazard.rows().id().and(hazard.failure().id())));
+            view.hazards().forEach(hazard -> all.add(hazard.checkId()));
             view.inputs().forEach(input -> all.addAll(hazards.getOrDefault(input, Set.of())));
             hazards.put(view.name(), all);
         }

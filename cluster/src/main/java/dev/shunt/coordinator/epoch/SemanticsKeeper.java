@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Downstream;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +38,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new coordinator first adopts its own: it sets aside whatever those in the ledger may have computed differently, and
  * then records its own in their place. At feature level 1 they cannot be recorded, so every coordinator assumes the worst.
+ * A view that they have only planned differently stays live, and is its {@link Inheritance}.
  * After that, whatever some shard's leader would compute differently stays set aside until the nodes agree.
  */
 public final class SemanticsKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(SemanticsKeeper.class);
     private static final String CHANGED = "it was computed by another release, or with other rules for its time zone";
     private static final String MIXED = "the nodes run different releases, or have different rules for its time zone";
+
+    private static final String AGAIN = "it begins again, as a view could not be built, because ";
+
+    /** What other semantics have planned: live views that would now be planned otherwise, and any running migration. */
+    public record Inheritance(OutdatedViews live, Set<Long> migrations) {}
 
     /** {@code differing} is empty if the process has this one's semantics. */
     private record Answer(long incarnation, Optional<Semantics> differing) {}
@@ -56,10 +64,12 @@ public final class SemanticsKeeper {
     private final Map<NodeId, Answer> answers = new HashMap<>();
     private final Set<NodeId> beingAsked = new HashSet<>();
     private Optional<Outdated> outdated = Optional.empty();
+    private Optional<Inheritance> inheritance = Optional.empty();
+    private Optional<Semantics> recorded = Optional.empty();
     private boolean busy;
     private boolean adopted;
-    private boolean recorded;
     private boolean disputed;
+    private boolean leadersAgree;
 
     public SemanticsKeeper(LeaderTerm term, Roster roster, Planner planner) {
         this.term = term;
@@ -69,7 +79,7 @@ public final class SemanticsKeeper {
 
     /** Until then, nothing may be computed or built. */
     public boolean isAdopted() {
-        return adopted && (recorded || !canRecord());
+        return adopted && (recorded.isPresent() || !canRecord());
     }
 
     /** Whether some views are set aside that could not be built again by the nodes as they are. */
@@ -77,18 +87,29 @@ public final class SemanticsKeeper {
         return disputed;
     }
 
+    /** Whether a migration that was put back in the queue would only be put back again. */
+    public boolean holdsBack(Restart restart) {
+        return !leadersAgree && restart.reason().equals(AGAIN + MIXED);
+    }
+
     public void review() {
         roster.reports().keySet().stream().filter(node -> !hasAnswered(node)).forEach(this::ask);
         if (!busy && !adopted) {
             adopt();
         }
-        if (!busy && adopted && !recorded && canRecord()) {
+        Optional<Semantics> due = Optional.of(inheritance.isPresent() ? own.inheritingPlans() : own);
+        if (!busy && adopted && !recorded.equals(due) && canRecord()) {
             busy = true;
-            term.afterwards(term.append(new Step.AdoptSemantics(own)), () -> {
+            term.afterwards(term.append(new Step.AdoptSemantics(due.get())), () -> {
                 busy = false;
-                recorded = term.ledger().semantics().equals(own);
+                noteRecorded();
             });
         }
+    }
+
+    private void noteRecorded() {
+        recorded = Optional.of(term.ledger().semantics())
+                .filter(logged -> logged.equals(own) || logged.equals(own.inheritingPlans()));
     }
 
     /** Whether these nodes may compute the dataflow that is in force. If not, it takes a step toward that. */
@@ -102,6 +123,8 @@ public final class SemanticsKeeper {
                 .distinct()
                 .forEach(other -> stores.addAll(disputedWith(other)));
         disputed = !stores.isEmpty();
+        leadersAgree =
+                leaders.stream().allMatch(node -> answers.get(node).differing.isEmpty());
         return isRidOf(stores, Set.of(), MIXED);
     }
 
@@ -112,8 +135,8 @@ public final class SemanticsKeeper {
     private void adopt() {
         Semantics before = term.ledger().semantics();
         Journal journal = term.state().journal();
-        recorded = before.equals(own);
-        if (recorded || journal.lastMigration() == 0) {
+        noteRecorded();
+        if (before.equals(own) || journal.lastMigration() == 0) {
             adopted = true;
         } else if (outdated.isPresent() && outdated.get().revision == journal.revision()) {
             Set<StoreId> stores = disputedWith(before);
@@ -122,6 +145,13 @@ public final class SemanticsKeeper {
                 stores.addAll(OutdatedViews.perhapsPatchedWrongly(journal.live()));
             }
             adopted = isRidOf(stores, outdated.get().migrations, CHANGED);
+            var found = new Inheritance(
+                    outdated.get().live,
+                    journal.running().stream()
+                            .map(current -> current.migration().id())
+                            .collect(Collectors.toSet()));
+            inheritance = Optional.of(found)
+                    .filter(_ -> adopted && !(found.live.views().isEmpty() && found.migrations.isEmpty()));
         } else {
             busy = true;
             term.await(
@@ -134,19 +164,19 @@ public final class SemanticsKeeper {
         }
     }
 
-    /** Whether some view is still read as another release has planned it, so that the live text must be planned again. */
-    public boolean hasOutdatedViews() {
-        return outdated.filter(found -> !found.live.views().isEmpty()).isPresent();
+    /** Present until all of it has been planned again. The ledger says so too, for the next coordinator. */
+    public Optional<Inheritance> inheritance() {
+        return inheritance;
     }
 
     public void plannedAgain() {
-        outdated = Optional.empty();
+        inheritance = Optional.empty();
     }
 
     private Outdated findOutdated(Journal journal) {
         var migrations = new HashSet<Long>();
         for (RunningMigration current : journal.inTransition()) {
-            List<String> views = outdatedIn(current.plan().next(), journal).views();
+            List<String> views = outdatedIn(current.plan().next(), journal).doubtful();
             if (current.plan().tables().stream().map(TableChange::name).anyMatch(views::contains)) {
                 migrations.add(current.migration().id());
             }
@@ -154,7 +184,8 @@ public final class SemanticsKeeper {
         return new Outdated(journal.revision(), outdatedIn(journal.live(), journal), migrations);
     }
 
-    private OutdatedViews outdatedIn(GraphVersion version, Journal journal) {
+    /** Slow, and safe from any thread. */
+    public OutdatedViews outdatedIn(GraphVersion version, Journal journal) {
         try {
             return OutdatedViews.of(version, planner, journal.firstFreeNumber());
         } catch (RuntimeException failure) {
@@ -191,7 +222,11 @@ public final class SemanticsKeeper {
             if (!current.isUndoing()
                     && (migrations.contains(id)
                             || built.stream().anyMatch(current.migration().footprint()::owns))) {
-                return append(new Step.RollBack(id, "a view could not be built, because " + reason, now));
+                var again = new Step.Requeue(id, AGAIN + reason, now);
+                return append(
+                        current.canBeRequeued() && term.tooNew(again).isEmpty()
+                                ? again
+                                : new Step.RollBack(id, "a view could not be built, because " + reason, now));
             }
         }
         // A group with a freeze is still computed up to that, in a replay. Setting it aside again takes the freeze

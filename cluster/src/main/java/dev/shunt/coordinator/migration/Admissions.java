@@ -249,7 +249,8 @@ public final class Admissions {
             Function<PlannedChange, List<Blocker>> blockers,
             PlannedChange planned) {
         Plan plan = planned.plan();
-        Optional<String> tooNew = term.tooNew(plan);
+        Optional<String> tooNew = term.tooNew(plan)
+                .or(() -> FirstClock.refusal(planned, request.options().hold(), journal.live(), term.shape()));
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, tooNew.get()));
         }

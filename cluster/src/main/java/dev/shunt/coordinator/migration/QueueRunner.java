@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Problem;
 import dev.shunt.change.Phase;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
@@ -29,11 +30,11 @@ public final class QueueRunner {
     private final Restarts restarts;
     private Set<Long> werePausing = Set.of();
 
-    public QueueRunner(LeaderTerm term, Admissions admissions, Starter starter) {
+    public QueueRunner(LeaderTerm term, Admissions admissions, Starter starter, SemanticsKeeper semantics) {
         this.term = term;
         this.admissions = admissions;
         this.starter = starter;
-        restarts = new Restarts(term);
+        restarts = new Restarts(term, semantics);
     }
 
     public void review() {

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
 import dev.shunt.estimate.Pacing;
@@ -26,9 +27,11 @@ final class Restarts {
     private record Latest(Restart restart, int earlier, Duration noticedAt) {}
 
     private final LeaderTerm term;
+    private final SemanticsKeeper semantics;
     private final Map<Long, Latest> latest = new HashMap<>();
 
-    Restarts(LeaderTerm term) {
+    Restarts(LeaderTerm term, SemanticsKeeper semantics) {
+        this.semantics = semantics;
         this.term = term;
     }
 
@@ -80,6 +83,7 @@ final class Restarts {
         }
         Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(last.earlier, MOST_DOUBLINGS));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
+                && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.state().published())
                 && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
     }

@@ -18,7 +18,6 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
-import dev.shunt.planner.OutdatedViews;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -89,9 +88,6 @@ public final class SetAsideRebuilds {
             attempts = 0;
             triedAt = term.state().published().point();
         }
-        if (serving && setAside.withViewsIn(journal.live()).isEmpty() && semantics.hasOutdatedViews()) {
-            planAgain(journal);
-        }
         List<Long> groups = setAside.all().stream().map(SetAside::sinceMillis).toList();
         if (!noticed.containsAll(groups)) {
             noticedAt = term.ledger().committed();
@@ -120,18 +116,11 @@ public final class SetAsideRebuilds {
         }
     }
 
-    /** For the views that another release has planned differently, and that have no state to be set aside. */
-    private void planAgain(Journal journal) {
-        semantics.plannedAgain();
-        requestsUnderWay++;
-        term.afterwards(apply.apply(request(journal, OutdatedViews.OPTIONS)), () -> requestsUnderWay--);
-    }
-
     /** With no edits, it keeps whatever goes live while it is planned or queued. */
-    private static ApplyRequest request(Journal journal, PlanOptions options) {
+    static ApplyRequest request(Journal journal, PlanOptions options, String tokenPrefix) {
         return ApplyRequest.of(
                         new PlanRequest(List.of(), options).with(Edits.tracked(List.of())),
-                        TOKEN_PREFIX + (journal.lastMigration() + 1),
+                        tokenPrefix + (journal.lastMigration() + 1),
                         AUTHOR)
                 .following(journal.revision());
     }
@@ -204,7 +193,7 @@ public final class SetAsideRebuilds {
                 });
     }
 
-    private static boolean isOwn(Submission submission) {
+    static boolean isOwn(Submission submission) {
         return submission.token().startsWith(TOKEN_PREFIX);
     }
 
@@ -237,7 +226,7 @@ public final class SetAsideRebuilds {
         requestsUnderWay++;
         triedAt = term.state().published().point();
         term.await(
-                apply.apply(request(journal, OPTIONS)),
+                apply.apply(request(journal, OPTIONS, TOKEN_PREFIX)),
                 reply -> {
                     requestsUnderWay--;
                     if (term.state().journal().lastMigration() == journal.lastMigration()) {

@@ -64,6 +64,8 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> reportedHeld = new TreeSet<>();
     private final Set<SetAside.Cause> expectedCauses = EnumSet.noneOf(SetAside.Cause.class);
     private boolean anySetAside;
+    private boolean expectsReplanning;
+    private boolean expectsOtherSemantics;
     private long versionReportedDone;
 
     MigrationAudit(World world) {
@@ -96,6 +98,17 @@ public final class MigrationAudit implements Observer {
     /** Otherwise no fault, replay or ordinary write may set a view aside. */
     public void expectSetAside(SetAside.Cause... causes) {
         expectedCauses.addAll(List.of(causes));
+    }
+
+    /** Otherwise a migration without edits only builds what is set aside. */
+    public void expectReplanning() {
+        expectsReplanning = true;
+    }
+
+    /** What another release has computed is set aside, and a migration that builds on it begins again. */
+    public void expectOtherSemantics() {
+        expectsOtherSemantics = true;
+        expectSetAside(SetAside.Cause.HEAVY_WRITE);
     }
 
     public void promoting(long migration) {
@@ -203,7 +216,7 @@ public final class MigrationAudit implements Observer {
             case Step.BeginMigration(Migration migration, var _) -> {
                 world.check(begun.add(migration.id()), "migration %d began twice", migration.id());
                 if (migration.edits().isEmpty()) {
-                    world.check(anySetAside, "%s changes nothing", migration.submission());
+                    world.check(anySetAside || expectsReplanning, "%s changes nothing", migration.submission());
                     requested.putIfAbsent(migration.submission().token(), live());
                 }
                 note(
@@ -261,6 +274,7 @@ public final class MigrationAudit implements Observer {
                 world.count("migration: begins again");
                 world.check(
                         (anySetAside && (holds.contains(step.migration()) || keepsARebuildWaiting(step, commit)))
+                                || (expectsOtherSemantics && step.reason().contains("another release"))
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
                                         && isAboutSettingAside(step.reason())),
                         "%s without cause",

@@ -104,11 +104,16 @@ public final class Operator {
 
     /** Adds a view to the plain graph. The model does not know it, so nobody may read it. */
     public CompletableFuture<MigrationReport> addView(String name, String query) {
+        return offerView(name, query, new PlanOptions(false, false, false, Optional.empty()))
+                .thenCompose(reply -> follow(reply.migration().orElseThrow(() -> new AssertionError(reply))));
+    }
+
+    /** The same, but it may be refused, and is not followed. */
+    public CompletableFuture<ApplyReply> offerView(String name, String query, PlanOptions options) {
         var sources = new ArrayList<>(Definition.PLAIN.sources());
         sources.add(new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query)));
-        var plan = new PlanRequest(sources, new PlanOptions(false, false, false, Optional.empty()));
-        return apply(ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), "operator"))
-                .thenCompose(reply -> follow(reply.migration().orElseThrow(() -> new AssertionError(reply))));
+        return apply(
+                ApplyRequest.of(new PlanRequest(sources, options), audit.requesting(Definition.PLAIN), "operator"));
     }
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {

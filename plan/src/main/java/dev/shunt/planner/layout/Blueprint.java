@@ -120,7 +120,7 @@ public final class Blueprint {
     public StoreId watch(String view, Hazard hazard) {
         currentView = view;
         Term failure = hazard.failure();
-        Identity id = Identity.of("check").and(hazard.rows().id()).and(failure.id());
+        Identity id = hazard.checkId();
         RowDesign check = design(id, RowDesign.class, () -> {
             List<Term> fails = List.of(Terms.present(failure));
             List<Tap> failing = taps(hazard.rows(), List.of(failure)).stream()

@@ -49,8 +49,9 @@ final class ViewNormalizer {
         this.sharedGroups = sharedGroups;
     }
 
-    NormalView normalize() {
-        NormalRelation block = evaluated(new EarlyFilters(readable).applyTo(view.query()));
+    NormalView normalize(boolean filtersEarly) {
+        NormalRelation block =
+                evaluated(filtersEarly ? new EarlyFilters(readable).applyTo(view.query()) : view.query());
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.

@@ -63,8 +63,8 @@ public final class Placer {
     }
 
     /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
-    public Transition transition(List<Edge> readers, Collection<StoreId> checks, boolean retain) {
-        return new Transition(reuse, readers, checks, retain);
+    public Transition transition(List<Edge> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
+        return new Transition(reuse, readers, checks, edited, retain);
     }
 
     private Port bind(StoreId store, Port port) {

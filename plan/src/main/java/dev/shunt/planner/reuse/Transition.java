@@ -29,7 +29,8 @@ import java.util.stream.Collectors;
  *
  * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live
  * part takes the edges of its new definition wherever those need nothing more. So a rewording builds nothing, and state
- * that an earlier change left behind goes as soon as nothing has to read it.
+ * that an earlier change left behind goes as soon as nothing has to read it. A part that the change does not concern takes
+ * them only if that frees something, or plans that have nothing to do with each other would overlap in it.
  */
 public final class Transition {
     private final ReuseState reuse;
@@ -43,13 +44,16 @@ public final class Transition {
     private final Circuit lifted;
     private final Dataflow during;
 
-    Transition(ReuseState reuse, List<Edge> readers, Collection<StoreId> checks, boolean retain) {
+    Transition(ReuseState reuse, List<Edge> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
         this.reuse = reuse;
         Set<Part> roots = reuse.circuit().readBy(readers);
         checks.forEach(check -> roots.add(Part.whole(check)));
         var limits = new RankLimits();
 
-        Circuit next = reconnected(reuse.circuit().upstreamOf(roots));
+        Set<Part> needed = reuse.circuit().upstreamOf(roots);
+        Circuit rewired = reconnected(needed, Set.of());
+        Set<Part> spared = rewiredInVain(rewired, roots, edited);
+        Circuit next = spared.isEmpty() ? rewired : reconnected(needed, spared);
         used = next.upstreamOf(roots);
         roots.addAll(retain ? reuse.live().inUse() : Set.of());
         kept = next.upstreamOf(roots);
@@ -76,13 +80,13 @@ public final class Transition {
     }
 
     /** The circuit after the swap, when forks stand alone. {@code needed} is what must exist whatever is rewired. */
-    private Circuit reconnected(Set<Part> needed) {
+    private Circuit reconnected(Set<Part> needed, Set<Part> spared) {
         Circuit live = reuse.live().circuit();
         Circuit next = reuse.circuit().copy();
         reuse.rewirings().forEach((part, edges) -> {
             boolean available = next.readBy(edges).stream().allMatch(read -> live.has(read) || needed.contains(read));
             boolean sameInputs = inputs(edges).equals(inputs(live.edgesInto(part)));
-            if (available && (sameInputs || !next.dependsOn(edges, part.store()))) {
+            if (available && !spared.contains(part) && (sameInputs || !next.dependsOn(edges, part.store()))) {
                 next.connect(part, edges);
             }
         });
@@ -92,6 +96,19 @@ public final class Transition {
             }
         }
         return next;
+    }
+
+    /** The parts that serve no edited view, and whose live edges read only what stays as it is anyway. */
+    private Set<Part> rewiredInVain(Circuit rewired, Set<Part> roots, Set<String> edited) {
+        Circuit live = reuse.live().circuit();
+        Set<Part> staying = rewired.upstreamOf(roots);
+        return reuse.rewirings().keySet().stream()
+                .filter(part -> !rewired.edgesInto(part).equals(live.edgesInto(part)))
+                .filter(part -> edited.stream().noneMatch(view -> reuse.live().serves(part.store(), view)))
+                .filter(part -> live.readBy(live.edgesInto(part)).stream()
+                        .allMatch(read -> staying.contains(read)
+                                && rewired.store(read.store()).equals(live.store(read.store()))))
+                .collect(Collectors.toSet());
     }
 
     /** Retained accumulators come last, so that freeing them moves no column that the catalog reads. */

@@ -1,0 +1,92 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.TableChange;
+import dev.shunt.codec.Codec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What becomes of a version that 40f579d has planned. Its text lies beside it. */
+class OutdatedViewsTest {
+    private static final int FREE_NUMBER = 1_000;
+
+    private GraphVersion old;
+
+    @BeforeEach
+    void load() throws IOException {
+        old = version("40f579d");
+    }
+
+    @Test
+    void viewsWithTheRightRowsAreNotStopped() {
+        assertThat(outdatedIn(old).views()).contains("joined", "filtered", "guarded");
+        assertThat(stopped()).doesNotContain("plain", "joined", "joined_sum", "filtered", "guarded");
+    }
+
+    @Test
+    void viewsThatMayHaveWrongRowsAreStopped() {
+        assertThat(stopped()).contains("other_schema", "ordered", "by_age", "by_distance", "two_names", "escaped");
+        assertThat(outdatedIn(old).doubtful()).contains("stateless");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K4: a view with no store of its own cannot be stopped, and is read as it was planned until it is replaced",
+            withExceptions = AssertionError.class)
+    void soIsOneWithNoStoreOfItsOwn() {
+        assertThat(stopped()).contains("stateless");
+    }
+
+    @Test
+    void nothingIsOutdatedOnceItHasBeenPlannedAgain() {
+        Plan plan = new Planner().plan(old, old.sources(), OutdatedViews.OPTIONS, FREE_NUMBER);
+
+        assertThat(outdatedIn(plan.next())).isEqualTo(OutdatedViews.NONE);
+    }
+
+    @Test
+    void untilThenAnotherEditLeavesTheRightOnesAlone() {
+        Plan plan = addingAView();
+
+        assertThat(plan.tables()).extracting(TableChange::name).doesNotContain("joined", "filtered", "guarded");
+        assertThat(PlanFootprint.of(old, plan, Set.of("counted")).changed()).doesNotContain("joined", "joined_sum");
+    }
+
+    @Test
+    void aVersionCanBeEditedThoughItLacksTheClockThatItNowNeeds() throws IOException {
+        old = version("40f579d-no-clock");
+
+        assertThat(stopped()).containsExactly("by_age", "listed");
+        assertThat(outdatedIn(addingAView().next())).isEqualTo(OutdatedViews.NONE);
+    }
+
+    private Plan addingAView() {
+        var sources = new ArrayList<>(old.sources());
+        sources.add(new SourceFile("more.sql", "CREATE MATERIALIZED VIEW counted AS SELECT max(id) FROM events;"));
+        return new Planner().plan(old, sources, PlannerRig.USUAL, FREE_NUMBER);
+    }
+
+    private static GraphVersion version(String name) throws IOException {
+        return Codec.decodeCompressed(
+                Files.readAllBytes(Path.of("engine/src/test/resources/versions", name + ".version")),
+                GraphVersion.class);
+    }
+
+    private static OutdatedViews outdatedIn(GraphVersion version) {
+        return OutdatedViews.of(version, new Planner(), 2 * FREE_NUMBER);
+    }
+
+    private List<String> stopped() {
+        return Downstream.views(Downstream.of(outdatedIn(old).stores(), List.of(old.dataflow())), old.catalog());
+    }
+}
