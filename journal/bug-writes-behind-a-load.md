@@ -52,6 +52,8 @@ A statement that is run again after a conflict does not know its keys while it r
 - `LoadLocksTest`, `WriteSenderTest`, and `LargeTransactionIT` on RocksDB.
 
 ## Cost
-- The load copies the old value of each entry that it changes into the twin, and other writes to its tables are computed twice.
+- The load copies the old value of each entry that it changes into the twin, and other writes to its tables are computed twice. A `COPY` of 1.5M rows under 40 running totals,
+  on three nodes that shared four cores, took 48 s against 43 s, and another table lagged 4.1 s against 3.6 s, in one run each. With a test suite on the same cores it took 90 s,
+  and writers of that other table waited 13.5 s; the old code was not run under that load.
 - The coordinator keeps 8 bytes of scratch file for each of the load's rows, once a write comes between its keys. That write waits while they are read.
 - New fields at feature level 2. A cluster at level 1 behaves as before, so `ReadsDuringLoad` and the queue in `LargeLoad` stay for it.
