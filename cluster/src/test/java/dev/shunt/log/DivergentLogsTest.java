@@ -141,9 +141,7 @@ class DivergentLogsTest {
     }
 
     private static void vouch(LogRig rig) {
-        eventually(() -> assertThat(rig.stalemateSeenBy(0))
-                .hasValueSatisfying(found -> assertThat(found.survivors()).hasSize(2)));
-        var _ = rig.recovery(0).vouchFor(rig.stalemateSeenBy(0).orElseThrow()).join();
+        rig.vouchFor(2);
         assertThat(rig.ledger(rig.leader()).term()).isGreaterThan(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
     }
 

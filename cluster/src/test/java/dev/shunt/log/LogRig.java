@@ -79,6 +79,17 @@ final class LogRig implements AutoCloseable {
         return running.get(node).transport().call(new NodeId(node), LogMessages.VOUCH, floor);
     }
 
+    /** For the very survivors that were seen, as an operator does. A second survey may miss one that is slow to answer. */
+    void vouchFor(int survivors) {
+        var seen = new AtomicReference<Stalemate>();
+        eventually(() -> {
+            stalemateSeenBy(0).ifPresent(seen::set);
+            assertThat(seen.get()).isNotNull();
+            assertThat(seen.get().survivors()).hasSize(survivors);
+        });
+        var _ = recovery(0).vouchFor(seen.get()).join();
+    }
+
     LogRecovery recovery(int node) {
         return new LogRecovery(running.get(node).transport());
     }

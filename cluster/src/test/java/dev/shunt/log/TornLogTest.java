@@ -200,10 +200,7 @@ class TornLogTest {
             Disks.flipMiddleByte(Files.move(open, open.resolveSibling("log_0-" + last)));
 
             rig.start(0);
-            eventually(() -> assertThat(rig.stalemateSeenBy(0))
-                    .hasValueSatisfying(
-                            stalemate -> assertThat(stalemate.survivors()).hasSize(1)));
-            rig.recovery(0).vouchFor(rig.stalemateSeenBy(0).orElseThrow()).join();
+            rig.vouchFor(1);
             rig.writeLittle();
             rig.assertHealthy(0);
         }
