@@ -24,3 +24,9 @@ That took the heap too. A merge join kept up to 32 batches of its inner side, an
 and more with longer rows. `InnerWindow` now also weighs its batches, with the long values that were computed for them, and forgets them beyond 4 MB.
 A batch ends at 1 MB of long values (`InnerWindowTest`). The join of 1,800 partners of 500 kB, which killed a node of 1 GB, was then built in 0.9 s.
 The cost: long partners that two outer batches meet are read again, and count again as rows read.
+
+## The partners of a change
+An epoch had the same fault, twice. It kept the first 4,096 partners of a key, and fetched up to 32 from a segment for each of many keys, whatever their length.
+A `Bucket` now keeps 16 MB of long values at most, and a fetch leaves the keys beyond 8 MB to be read in their turn (`LongPartnersTest`).
+One `INSERT` that met 1,000 partners of 500 kB killed a node of 1 GB, and is now computed.
+The cost: the partners of one key beyond 16 MB are read again for each of its changes, and partners are weighed, which was not measured.

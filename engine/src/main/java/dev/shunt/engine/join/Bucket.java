@@ -4,15 +4,17 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.LongValues;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * One side's rows for one join key, to be gone through many times. They are read only as far as someone asks, and only
- * so many are kept: the rest of a hot key is read again each time.
+ * so many, or so many bytes, are kept: the rest of a hot key is read again each time.
  */
 final class Bucket implements AutoCloseable {
     static final int KEPT_ROWS = 4096;
+    private static final long KEPT_BYTES = 16 << 20;
     static final Bucket EMPTY = of(new ArrayList<>());
 
     record Copies(Object[] row, long count) {}
@@ -20,6 +22,7 @@ final class Bucket implements AutoCloseable {
     private final List<Copies> kept;
     private final Reader reader;
     private boolean complete;
+    private long longBytes;
 
     /** The position of the first row that is not kept, once that is known. */
     private byte[] restAt;
@@ -71,8 +74,9 @@ final class Bucket implements AutoCloseable {
         if (next == null) {
             complete = true;
             close();
-        } else if (kept.size() < KEPT_ROWS) {
+        } else if (kept.size() < KEPT_ROWS && longBytes < KEPT_BYTES) {
             kept.add(next);
+            longBytes += LongValues.bytesIn(next.row());
         } else {
             restAt = loading.position();
             close();

@@ -17,7 +17,6 @@ final class JoinDelta {
     private static final int FIRST_KEYS = 32;
 
     private static final int GROWTH = 32;
-    private static final long MOST_FETCHED_BYTES = 8 << 20;
 
     private final Join join;
     private final StateReader state;
@@ -44,7 +43,7 @@ final class JoinDelta {
             Supervision.nextRow();
             long bytes = findUntouched(some, join.left, join.right) + findUntouched(some, join.right, join.left);
             join(some);
-            size = Math.clamp(MOST_FETCHED_BYTES * some.size() / Math.max(1, bytes), 1, (int)
+            size = Math.clamp(Side.MOST_FETCHED_BYTES * some.size() / Math.max(1, bytes), 1, (int)
                     Math.min(Integer.MAX_VALUE, (long) GROWTH * size));
         }
         EpochGuard.giveBack(held);

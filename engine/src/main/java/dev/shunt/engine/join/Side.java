@@ -22,6 +22,8 @@ import java.util.function.IntFunction;
 /** One side of a join: a store, filtered and projected. */
 final class Side {
     private static final int MOST_FETCHED_ROWS = 32;
+    static final long MOST_FETCHED_BYTES = 8 << 20;
+
     final StoreReader layout;
 
     /** Whether a join key finds one entry at most, so that a get can stand in for a scan. */
@@ -73,7 +75,8 @@ final class Side {
         IntFunction<RowScan> scans = ((MultisetLayout) layout).fetch(state, keys);
         for (int index = 0; index < keys.size(); index++) {
             KeyDelta.Input input = inputs.get(index);
-            try (RowScan rows = input.changes.size() > MOST_FETCHED_ROWS ? null : scans.apply(index)) {
+            boolean later = input.changes.size() > MOST_FETCHED_ROWS || bytes > MOST_FETCHED_BYTES;
+            try (RowScan rows = later ? null : scans.apply(index)) {
                 List<Bucket.Copies> few = rows == null ? null : untouched(rows, input.changes);
                 if (few == null) {
                     input.untouched = Bucket.untouchedBy(input.changes, this, state, keys.get(index));
@@ -88,11 +91,12 @@ final class Side {
         return bytes;
     }
 
-    /** Null if the key has too many rows to read before anyone asks. */
+    /** Null if the key has too many rows, or too long ones, to read before anyone asks. */
     private List<Bucket.Copies> untouched(RowScan stored, List<Change> changes) {
         List<Bucket.Copies> rows = null;
+        long bytes = 0;
         for (int read = 0; stored.next(); read++) {
-            if (read == MOST_FETCHED_ROWS) {
+            if (read == MOST_FETCHED_ROWS || bytes > MOST_FETCHED_BYTES) {
                 return null;
             }
             long count = stored.count() - (changes.isEmpty() ? 0 : added(stored.position(), changes));
@@ -100,6 +104,7 @@ final class Side {
             if (row != null) {
                 rows = rows == null ? new ArrayList<>(2) : rows;
                 rows.add(new Bucket.Copies(row, count));
+                bytes += LongValues.bytesIn(row);
             }
         }
         return rows == null ? List.of() : rows;
