@@ -18,7 +18,8 @@ Nor is an entry torn if clearing one bit of its length makes it whole. Tests: `T
 **A flush of several entries.** A hole that whole entries follow looked the same whether one flush was torn, or a sector of acknowledged entries was lost later.
 It counted as damage, so a power cut that tore most voters needed `vouch`. Now a voter first flushes a note of the indexes that it is about to flush together (`FlushIntent`).
 A hole among those is a tear, unless a later entry follows. The note is taken back within a tenth of a second of the flush's end, and before any of its indexes is used again.
-Tests: `TornLogTest.unlessTheyWereBeingFlushedTogether` and the four after it.
+Ratis announces a truncation before it flushes the entries that it had queued, so the note is also taken back whenever a flush ends before the last did.
+Tests: `TornLogTest.unlessTheyWereBeingFlushedTogether` and the five after it.
 
 Flushing each entry alone would need no note, but a voter that is behind could then catch up no faster than a busy leader writes.
 

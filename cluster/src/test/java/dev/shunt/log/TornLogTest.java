@@ -113,6 +113,17 @@ class TornLogTest {
         assertRepairedUpTo(4, false);
     }
 
+    /** Ratis tells of a truncation as it queues it, and so before it flushes the entries that are queued already. */
+    @Test
+    void notEvenIfTheEntriesThatTheyReplaceWereFlushedLate() throws IOException {
+        flushTogetherAndLoseASector(7, 5, 6);
+        disk.logTruncated(5);
+        disk.flushes().begin(7);
+        disk.flushes().begin(5);
+        disk.flushes().begin(6);
+        assertRepairedUpTo(4, false);
+    }
+
     @Test
     void aVoterNotesItsFlushesAndTakesTheNoteBack() throws Exception {
         try (var rig = new LogRig(folder, 1, 1)) {

@@ -43,6 +43,9 @@ public final class FlushIntent {
     public synchronized void begin(long last) {
         if (last > flushed && last - flushed > 1) {
             write(new Span(flushed + 1, last), true);
+        } else if (last < flushed && !noted.equals(Span.NONE)) {
+            // The note is of entries that were flushed after their truncation was announced.
+            write(Span.NONE, true);
         }
         flushed = last;
     }
