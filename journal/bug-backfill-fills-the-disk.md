@@ -23,12 +23,15 @@ no checkpoint tells how much of it has been used.
 ## If the disk fills all the same
 An estimate can be wrong, and somebody else can take the room. Such a backfill was retried without end, and each try stopped every view.
 
-**Fix.** `FullDisks` rolls the migration back, and says why, once two generations have ended for lack of room, or a node has under 64 MB
-free and has saved more than that for it. Of several, the largest goes first. A disk that is full without the migration is waited for, as before, unless
+**Fix.** When a generation ends for lack of room, or a node has under 64 MB free and has saved more than that for a migration, `FullDisks` pauses all builds
+for 10 s. If the migration then fails again, or the disk is still that full, it is rolled back and says why. Of several, the largest goes first. Without the pause, a
+disk that somebody else had filled for half a second ended a migration. A failure is forgotten after a minute, if the build has got further. If the migration only
+built views that are set aside, those fail and say why, and are tried again ever more seldom; the cluster would otherwise fill the disk again within seconds.
+A disk that is full without the migration is waited for, as before, unless
 the migration has to spill to it. A spill leaves the last 32 MB to the log, so that the node does not exit.
 
 **Test.** `FullDiskTest`.
 
-**Cost.** A migration that would have ended within a disk's last 64 MB may be rolled back.
+**Cost.** A migration that would have ended within a disk's last 64 MB may be rolled back. Writers wait up to 10 s longer for the room that a rollback frees.
 
-**Still open.** The way back from a rebuild cannot be rolled back in turn, and is retried until there is room.
+**Still open.** The way back from a rebuild cannot be rolled back in turn, and is retried every 10 s until there is room.

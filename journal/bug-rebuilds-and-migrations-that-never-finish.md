@@ -21,7 +21,7 @@ views. The cluster's own rebuild was judged like a new definition, and all views
 **Tests.** `RestartsTest` and `SetAsideRebuildsTest`. `MigrationAudit` no longer excuses the rollback of a person's migration for a heavy write.
 
 **Cost.** Level 2 gains one step, and one field of a queued migration; below it such a migration, or a hold in the way, is rolled back.
-A restart loses the migration's work and costs a replay. It may pass its window, but keeps [its other options](bug-restart-forgets-options.md). A hold cannot
+A restart loses the migration's work and costs a replay. It may pass its limits, but keeps [`--full-refresh`](bug-restart-forgets-options.md). A hold cannot
 be read while it is built again. If heavy writes keep coming faster than it can be built, it does not end until they pause.
 Several groups that are set aside take a migration each.
 
@@ -48,6 +48,7 @@ In one run of `mixture` after this fix no rebuild waited for 30 s, but an `apply
 built for 144 s, within its bound. It shared nothing with the rebuild. After an edit of a join, though, the next plan of any view gave that join's stores other
 inputs, so all plans overlapped there until one had gone live. Now `Transition` rewires a store that serves no edited view only if that frees something
 (`UnrelatedPlansTest`). The cost is that such a store may keep a lookup that it could do without, until its view is next edited.
+`RandomQueueTest` mixes edits, holds, restarts and views that are set aside, and wants all of them to end.
 
 While heavy writes outpace a build, the migration does not end. Each of them can only be taken by another backfill, so its view can catch up only if writers
 are held back. Swapping it in unbuilt would replace a fresh view by one that cannot be read, and a rollback would abandon it. What is left to try is to let

@@ -3,7 +3,6 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
-import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
@@ -45,12 +44,10 @@ public record QueuedMigration(
         GraphVersion next = migration.plan().next();
         // A full refresh is right whatever was asked for, and reuse is not.
         boolean fullRefresh = migration.options().map(PlanOptions::fullRefresh).orElse(true);
-        // Its share is in the restart, and a rollback would not give back the time that it has lost.
-        Optional<Budget> room = migration
-                .options()
-                .flatMap(PlanOptions::budget)
-                .map(asked -> new Budget(Optional.empty(), asked.diskBytes(), asked.memoryBytes(), Optional.empty()));
-        var options = new PlanOptions(fullRefresh, false, true, room, next.retainMillis(), migration.hold());
+        // Its share is in the restart. Its limits have been judged, and what was admitted is not stopped for passing
+        // them.
+        var options =
+                new PlanOptions(fullRefresh, false, true, Optional.empty(), next.retainMillis(), migration.hold());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),

@@ -59,13 +59,18 @@ class SpeedTest {
         assertThat(Json.write(migration(Phase.FILLING, 61, ROWS))).contains("\"late\":true");
     }
 
+    @Test
+    void soDoesOneBeyondItsBoundOnDisk() {
+        assertThat(Json.write(migration(Phase.FILLING, 59, 3 * ROWS))).contains("\"late\":true");
+    }
+
     private static MigrationReport migration(Phase phase, int seconds, long rowsDone) {
         var estimate = new Estimate(
                 10,
                 60,
                 ROWS,
                 ROWS,
-                0,
+                2 * COUNTED_BYTES,
                 0,
                 Estimate.Upkeep.NONE,
                 new Estimate.Basis(STEPS, 1, 0, COUNTED_BYTES),

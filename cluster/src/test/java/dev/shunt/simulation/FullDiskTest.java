@@ -3,18 +3,27 @@ package dev.shunt.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.DiskSpillFile;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +57,110 @@ class FullDiskTest {
 
         assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
         assertThat(left).hasValue(0);
+    }
+
+    @Test
+    void soDoesOneThatMeetsItForAFewSeconds() {
+        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        whenItBegins(() -> rehearsal.world.after(ofSeconds(5), () -> left.set(0)));
+
+        assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
+        rehearsal.finish();
+    }
+
+    @Test
+    void oneThatHasSavedMuchOutlastsADiskThatIsFullForAFewSeconds() {
+        long id = beginAndSaveMuch();
+
+        cluster.disk(cluster.nodes().getLast()).setFull(true);
+        rehearsal.world.runFor(ofSeconds(5));
+        cluster.disk(cluster.nodes().getLast()).setFull(false);
+        rehearsal.world.runFor(ofSeconds(20));
+
+        assertThat(cluster.state().journal().running(id)).isPresent();
+    }
+
+    @Test
+    void butIsRolledBackIfTheDiskStaysFull() {
+        cluster.audits.migrations().cancelling(beginAndSaveMuch());
+
+        cluster.disk(cluster.nodes().getLast()).setFull(true);
+        rehearsal.world.runFor(ofSeconds(15));
+
+        assertThat(cluster.state().journal().history().reports().getLast().detail())
+                .contains("too full");
+    }
+
+    @Test
+    void aViewWhoseRebuildFillsTheDiskFailsAndSaysWhyUntilThereIsRoom() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(5));
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE, SetAside.Cause.TOO_LARGE);
+        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        long first = cluster.state().journal().lastMigration() + 1;
+        LongStream.range(first, first + 20).forEach(cluster.audits.migrations()::cancelling);
+        List<StoreId> stores = cluster.state()
+                .journal()
+                .live()
+                .catalog()
+                .relations()
+                .get("by_customer")
+                .stores()
+                .toList();
+
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.SetAsideStores(stores, SetAside.Cause.HEAVY_WRITE, "of a write", 0)));
+        rehearsal.world.runFor(ofSeconds(60));
+
+        assertThat(rehearsal.await(cluster.operator.status()).setAside())
+                .singleElement()
+                .satisfies(group -> {
+                    assertThat(group.failed()).isTrue();
+                    assertThat(group.reason()).contains("too full");
+                });
+        assertThat(cluster.state().journal().lastMigration()).isEqualTo(first);
+
+        left.set(0);
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+        rehearsal.world.runUntil(
+                "its return",
+                Calm.PATIENCE,
+                () -> cluster.log.witness().setAside().all().isEmpty());
+    }
+
+    /** It is too slow to end, and some checkpoint holds a gigabyte for it on every node. */
+    private long beginAndSaveMuch() {
+        cluster.traffic.stop();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                var _ = reply.thenAccept(answer -> {
+                    if (answer instanceof ToWorker.Saved saved) {
+                        saved.holders()
+                                .keySet()
+                                .forEach(shard -> saved.migrationBytes().put(shard, 1L << 30));
+                    }
+                });
+            }
+        });
+        var slowly = new PlanOptions(false, false, true, Optional.of(Budget.UNLIMITED.withShare(1e-7)));
+        rehearsal.world.runFor(ofSeconds(5));
+        long id = rehearsal
+                .await(cluster.operator.begin(Change.GREEN.target(), slowly))
+                .orElseThrow()
+                .id();
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+        rehearsal.world.runUntil(
+                "a checkpoint",
+                Calm.PATIENCE,
+                () -> cluster.state()
+                                .journal()
+                                .running(id)
+                                .orElseThrow()
+                                .progress()
+                                .diskBytes()
+                        >= 1L << 30);
+        return id;
     }
 
     @Test

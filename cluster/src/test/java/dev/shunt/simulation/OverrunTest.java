@@ -57,6 +57,20 @@ class OverrunTest {
     }
 
     @Test
+    void itIsNotGivenUpOnTheEstimateOfThat() {
+        start(Setup.steady());
+        stopTraffic();
+        overwhelm(this::isFork);
+        MigrationReport begun =
+                rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow();
+        rehearsal.enlargeSamples(_ -> true, 1e22);
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(steps).filteredOn(Step.Replan.class::isInstance).hasSize(1);
+    }
+
+    @Test
     @ExpectedToFail(
             value =
                     "A migration that is planned again in bulk, for a row that no sample showed, is not held to its budget",

@@ -5,22 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.audit.ScanAudit;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A loaded cluster with reads and writes going on, for one test to stage one migration and its faults on. */
 final class Rehearsal implements Observer {
@@ -125,6 +131,32 @@ final class Rehearsal implements Observer {
         cluster.audits.migrations().cancelling(migration().id());
         cluster.log.replay(
                 new Entry(cluster.log.term(), new Step.RollBack(migration().id(), "it was cancelled", 0)));
+    }
+
+    /** From now on, estimates take these stores to have so many times their rows. */
+    void enlargeSamples(Predicate<StoreId> stores, double times) {
+        world.watch(new Observer() {
+            @Override
+            @SuppressWarnings("unchecked") // That is the reply to such a request.
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.TakeSamples) {
+                    var samples = (CompletableFuture<ToWorker.Samples>) reply;
+                    var _ = samples.thenAccept(taken -> samples.obtrudeValue(enlarged(taken, stores, times)));
+                }
+            }
+        });
+    }
+
+    private static ToWorker.Samples enlarged(ToWorker.Samples taken, Predicate<StoreId> stores, double times) {
+        var shards = new LinkedHashMap<>(taken.shards());
+        shards.replaceAll((_, byStore) -> {
+            var scaled = new LinkedHashMap<StoreId, List<EntryRun>>(byStore);
+            scaled.replaceAll((store, runs) -> runs.stream()
+                    .map(run -> run.scaled(stores.test(store) ? times : 1))
+                    .toList());
+            return scaled;
+        });
+        return new ToWorker.Samples(shards);
     }
 
     long rowsScanned() {

@@ -11,21 +11,14 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
-import dev.shunt.simulation.world.NodeProcess;
-import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +56,7 @@ class SetAsideRebuildsTest {
         add("""
                 SELECT id * 2 AS k, count(*) AS n FROM orders GROUP BY id * 2;
                 CREATE MATERIALIZED VIEW totals AS SELECT region, count(*) AS n FROM customers GROUP BY region""");
-        enlargeSamples(catalog().tables().get("orders").store().id()::equals, 1e18);
+        rehearsal.enlargeSamples(catalog().tables().get("orders").store().id()::equals, 1e18);
 
         setAside("extra");
         setAside("totals");
@@ -112,23 +105,26 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    void aMigrationDoesNotBeginAgainBeyondItsLimitOnDisk() {
-        long id = beginAgainWithFarMoreRows(false);
+    void aMigrationThatAWriteHasTakenPastItsLimitOnDiskGoesOn() {
+        assertThat(ended(beginAgainWithMoreRows(1e9, false)).phase()).isEqualTo(Phase.DONE);
+    }
 
-        assertThat(ended(id).phase()).isEqualTo(Phase.ROLLED_BACK);
-        assertThat(ended(id).detail()).contains("--max-disk");
+    /** Only a disk that does fill ends it, and writers are not stopped for room that is not there. */
+    @Test
+    void soDoesOneThatIsNowExpectedToFillADisk() {
+        assertThat(ended(beginAgainWithMoreRows(1e22, false)).phase()).isEqualTo(Phase.DONE);
+        assertThat(rehearsal.migration().reservedDiskBytes()).isZero();
     }
 
     @Test
-    void unlessItBuildsAViewThatIsSetAside() {
-        assertThat(ended(beginAgainWithFarMoreRows(true)).phase()).isEqualTo(Phase.DONE);
+    void soDoesOneThatBuildsAViewThatIsSetAside() {
+        assertThat(ended(beginAgainWithMoreRows(1e9, true)).phase()).isEqualTo(Phase.DONE);
     }
 
-    private long beginAgainWithFarMoreRows(boolean viewIsSetAside) {
+    private long beginAgainWithMoreRows(double times, boolean viewIsSetAside) {
         var budget = new Budget(Optional.empty(), Optional.of(5L << 20), Optional.empty(), Optional.empty());
         long id = begin(Change.GREEN.target(), budget);
-        enlargeSamples(_ -> true, 1e9);
-        cluster.audits.migrations().outgrowsItsLimits(id);
+        rehearsal.enlargeSamples(_ -> true, times);
         cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(id, "it changes too many of its rows", 0)));
         if (viewIsSetAside) {
             setAside("by_customer");
@@ -167,31 +163,6 @@ class SetAsideRebuildsTest {
                 Calm.PATIENCE,
                 () -> cluster.log.witness().setAside().all().stream()
                         .anyMatch(group -> group.stores().containsAll(stores)));
-    }
-
-    private void enlargeSamples(Predicate<StoreId> stores, double times) {
-        world.watch(new Observer() {
-            @Override
-            @SuppressWarnings("unchecked") // That is the reply to such a request.
-            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-                if (request instanceof ToWorker.TakeSamples) {
-                    var samples = (CompletableFuture<ToWorker.Samples>) reply;
-                    var _ = samples.thenAccept(taken -> samples.obtrudeValue(enlarged(taken, stores, times)));
-                }
-            }
-        });
-    }
-
-    private static ToWorker.Samples enlarged(ToWorker.Samples taken, Predicate<StoreId> stores, double times) {
-        var shards = new LinkedHashMap<>(taken.shards());
-        shards.replaceAll((_, byStore) -> {
-            var scaled = new LinkedHashMap<StoreId, List<EntryRun>>(byStore);
-            scaled.replaceAll((store, runs) -> runs.stream()
-                    .map(run -> run.scaled(stores.test(store) ? times : 1))
-                    .toList());
-            return scaled;
-        });
-        return new ToWorker.Samples(shards);
     }
 
     private Catalog catalog() {

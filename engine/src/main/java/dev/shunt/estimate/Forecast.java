@@ -43,6 +43,11 @@ public record Forecast(
                 estimate, other, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, spillBytes, secondsBack);
     }
 
+    /** For a change without a budget. */
+    public Forecast reservingNothing() {
+        return new Forecast(estimate, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, 0, 0, secondsBack);
+    }
+
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
         return new Forecast(estimate, Pacing.FREE, 0, 0, 0, 0, 0, 0);

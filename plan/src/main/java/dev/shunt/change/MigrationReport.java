@@ -1,7 +1,9 @@
 package dev.shunt.change;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,10 +45,22 @@ public record MigrationReport(
         return ChangeCounts.of(tables);
     }
 
-    /** A migration that is late still finishes. */
+    /** Whether it has passed its bound on time or on disk. It still finishes. */
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public boolean late() {
-        return elapsedMillis > 1000 * estimate.upperSeconds();
+        return !passedBounds().isEmpty();
+    }
+
+    /** In words. A change that was not expected to save anything has no bound on disk. */
+    public List<String> passedBounds() {
+        var passed = new ArrayList<String>();
+        if (elapsedMillis > 1000 * estimate.upperSeconds()) {
+            passed.add(String.format(Locale.ROOT, "the bound was %.1f s", estimate.upperSeconds()));
+        }
+        if (estimate.diskBytes() > 0 && diskBytes > estimate.diskBytes()) {
+            passed.add("the bound on disk was " + Units.size(estimate.diskBytes()));
+        }
+        return passed;
     }
 
     /** Read and written, saved or not, for the tables and views whose names pass the test. */

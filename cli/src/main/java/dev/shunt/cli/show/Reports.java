@@ -57,11 +57,7 @@ public final class Reports {
                 report.counts().inWords(),
                 classes(report.tables()),
                 report.detail().isEmpty() ? "" : " Reason: " + report.detail(),
-                report.late()
-                        ? Words.format(
-                                " Late: the bound was %.1f s.",
-                                report.estimate().upperSeconds())
-                        : "",
+                report.late() ? " Late: " + String.join(", and ", report.passedBounds()) + "." : "",
                 report.refusedSteps() == 0
                         ? ""
                         : " " + report.refusedSteps() + " steps of a deposed coordinator were refused.",

@@ -68,6 +68,7 @@ final class EpochFailureHandler {
     }
 
     private final LeaderTerm term;
+    private final FullDisks fullDisks;
     private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
     private final Splits splits = new Splits();
@@ -83,8 +84,9 @@ final class EpochFailureHandler {
 
     private boolean endingStall;
 
-    EpochFailureHandler(LeaderTerm term) {
+    EpochFailureHandler(LeaderTerm term, FullDisks fullDisks) {
         this.term = term;
+        this.fullDisks = fullDisks;
     }
 
     PieceLimit pieces() {
@@ -112,7 +114,7 @@ final class EpochFailureHandler {
 
     /** Migrations wait while the writes of a failed epoch are run again, so that another failure can only be the writes'. */
     boolean allowsPiecesAt(CommitPoint point) {
-        return pieces.allowsPieces() && !splits.contain(point);
+        return pieces.allowsPieces() && !splits.contain(point) && !fullDisks.pausesBuilds();
     }
 
     /** An internal error that stops every view, as it is not that of any store. */

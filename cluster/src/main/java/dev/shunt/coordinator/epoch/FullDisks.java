@@ -2,21 +2,29 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.DiskSpillFile;
+import dev.shunt.ledger.Claim;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.planner.Downstream;
 import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Rolls back a migration that meets a full disk though it was expected to fit, as it would otherwise end one generation after
- * another. A disk that would be just as full without the migration is no reason to give it up.
+ * another. Somebody else may have filled the disk for a moment, so all builds first pause for a while. A disk that would be just
+ * as full without the migration is no reason to give it up.
  */
 final class FullDisks {
     private static final Logger LOG = LoggerFactory.getLogger(FullDisks.class);
@@ -27,26 +35,53 @@ final class FullDisks {
     /** A disk that has this much again after a write has failed was not full before that write. */
     private static final long SOME_ROOM_BYTES = 4 << 20;
 
-    /** The first may be a compaction's doing, or somebody else's. */
-    private static final int FAILURES_OF_A_ROLLBACK = 2;
+    private static final Duration PAUSE = Duration.ofSeconds(10);
+
+    /** A failure this long ago says nothing about a build that has got further since. */
+    private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(1);
 
     private static final String NO_SPACE = "No space left";
 
+    /** A migration's last failure for lack of room, what it had saved by then, and whether it was the second in a row. */
+    private record Failure(Duration at, long savedBytes, boolean repeated) {}
+
     private final LeaderTerm term;
     private final Roster roster;
-    private final Map<Long, Integer> failures = new HashMap<>();
+    private final Map<Long, Failure> failures = new HashMap<>();
+    private Duration pausedUntil;
+    private Optional<Duration> nearlyFullSince = Optional.empty();
     private boolean rollingBack;
 
     FullDisks(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
+        pausedUntil = term.loop().now();
+    }
+
+    boolean pausesBuilds() {
+        return nearlyFullSince.isPresent() || isInPause();
+    }
+
+    private boolean isInPause() {
+        return term.loop().now().compareTo(pausedUntil) < 0;
     }
 
     void generationEnded(String reason) {
         boolean hasRoom = roster.reports().keySet().stream().allMatch(node -> freeBytes(node) >= SOME_ROOM_BYTES);
-        if (reason.contains(DiskSpillFile.DISK_FULL) || (reason.contains(NO_SPACE) && hasRoom)) {
-            unfinished().forEach(current -> failures.merge(current.migration().id(), 1, Integer::sum));
+        boolean lackedRoom = reason.contains(DiskSpillFile.DISK_FULL) || (reason.contains(NO_SPACE) && hasRoom);
+        if (lackedRoom && !isInPause() && !term.state().journal().filling().isEmpty()) {
+            pausedUntil = term.loop().now().plus(PAUSE);
+            unfinished().forEach(this::noteFailure);
         }
+    }
+
+    private void noteFailure(RunningMigration current) {
+        long id = current.migration().id();
+        long saved = current.progress().diskBytes();
+        Failure last = failures.get(id);
+        boolean repeated = last != null
+                && (saved <= last.savedBytes || term.loop().since(last.at).compareTo(FORGOTTEN_AFTER) < 0);
+        failures.put(id, new Failure(term.loop().now(), saved, repeated));
     }
 
     void review() {
@@ -57,26 +92,65 @@ final class FullDisks {
             return;
         }
         NodeId node = fullest.get();
+        nearlyFullSince = unfinished().stream().anyMatch(current -> nearlyFills(current, node))
+                ? nearlyFullSince.or(() -> Optional.of(term.loop().now()))
+                : Optional.empty();
+        boolean staysFull = nearlyFullSince
+                .filter(since -> term.loop().since(since).compareTo(PAUSE) >= 0)
+                .isPresent();
         unfinished().stream()
-                .filter(current -> failures.getOrDefault(current.migration().id(), 0) >= FAILURES_OF_A_ROLLBACK
-                        || (freeBytes(node) < NEARLY_FULL_BYTES && savedBytes(current, node) > NEARLY_FULL_BYTES))
+                .filter(current -> keepsFailing(current) || (staysFull && nearlyFills(current, node)))
                 .max(Comparator.comparingLong(current ->
                         Math.max(savedBytes(current, node), current.migration().reservedDiskBytes())))
                 .ifPresent(largest -> rollBack(largest, node));
     }
 
+    private boolean keepsFailing(RunningMigration current) {
+        Failure last = failures.get(current.migration().id());
+        return last != null && last.repeated;
+    }
+
+    private boolean nearlyFills(RunningMigration current, NodeId node) {
+        return freeBytes(node) < NEARLY_FULL_BYTES && savedBytes(current, node) > NEARLY_FULL_BYTES;
+    }
+
     private void rollBack(RunningMigration current, NodeId node) {
         long id = current.migration().id();
-        String reason =
-                "the disk of %s is too full for it, though it was expected to fit. Free some disk, and apply it again"
-                        .formatted(node);
+        String tooFull = "the disk of %s is too full for it".formatted(node);
+        String reason = tooFull + ", though it was expected to fit. Free some disk, and apply it again";
         LOG.warn("migration {} is rolled back, because {}", id, reason);
         rollingBack = true;
-        term.afterwards(term.append(new Step.RollBack(id, reason, term.loop().wallMillis())), () -> {
-            rollingBack = false;
-            // The others may fit now.
-            failures.clear();
-        });
+        List<StoreId> setAside = catchingUpBy(current);
+        term.afterwards(
+                term.append(new Step.RollBack(id, reason, term.loop().wallMillis()))
+                        .thenComposeAsync(
+                                verdict -> !verdict.applied() || setAside.isEmpty()
+                                        ? CompletableFuture.completedFuture(verdict)
+                                        : term.append(new Step.SetAsideStores(
+                                                setAside,
+                                                SetAside.Cause.TOO_LARGE,
+                                                "it cannot be built again: " + tooFull,
+                                                term.loop().wallMillis())),
+                                term.loop()),
+                () -> {
+                    rollingBack = false;
+                    // The others may fit now.
+                    failures.clear();
+                    nearlyFullSince = Optional.empty();
+                });
+    }
+
+    /** The stores that it only builds again. Unless their views fail, the cluster would at once fill the disk with another try. */
+    private List<StoreId> catchingUpBy(RunningMigration current) {
+        Claim claim = current.migration().claim();
+        return term.ledger().setAside().all().stream()
+                .filter(group -> group.isCatchingUp() && claim.onlyBuildsAgain())
+                .filter(group -> !Collections.disjoint(
+                        claim.footprint().changed(),
+                        Downstream.views(
+                                group.stores(), term.state().journal().live().catalog())))
+                .flatMap(group -> group.stores().stream())
+                .toList();
     }
 
     /** A rebuild that has turned back has nowhere else to go. */

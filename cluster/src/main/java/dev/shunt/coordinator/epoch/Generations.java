@@ -53,7 +53,7 @@ public final class Generations {
         this.pace = pace;
         disks = new FailingDisks(term, roster);
         fullDisks = new FullDisks(term, roster);
-        failures = new EpochFailureHandler(term);
+        failures = new EpochFailureHandler(term, fullDisks);
     }
 
     /** Whether the published state is that of the running generation, so that reads will find it. */

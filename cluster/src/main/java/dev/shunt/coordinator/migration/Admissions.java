@@ -106,6 +106,12 @@ public final class Admissions {
                     patchMayOverrun,
                     scansWanted);
         }
+
+        /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
+        Ruling whateverTheEstimate() {
+            Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
+            return new Ruling(kept, List.of(), List.of(), patchesMostRows, patchMayOverrun, scansWanted);
+        }
     }
 
     public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
@@ -267,7 +273,7 @@ public final class Admissions {
                 isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, excuse.apply(first)))
-                .thenApply(excuse)
+                .thenApply(beginsAgain(journal, request) ? Ruling::whateverTheEstimate : excuse)
                 .thenCompose(ruling -> ruling.patchMayOverrun
                         ? withoutPatches(journal, request, blockers, planned, ruling)
                         : secondCopy(journal, request, planned, ruling)
@@ -303,10 +309,13 @@ public final class Admissions {
     private boolean isOwed(Journal journal, PlanRequest request, PlannedChange planned) {
         boolean mends =
                 planned.edits().isEmpty() && !term.ledger().setAside().all().isEmpty();
-        return (mends && budgetOf(request).isUnlimited())
-                || journal.queue().entries().stream()
-                        .anyMatch(entry -> entry.restart().isPresent()
-                                && entry.request().edits().equals(request.edits()));
+        return (mends && budgetOf(request).isUnlimited()) || beginsAgain(journal, request);
+    }
+
+    private static boolean beginsAgain(Journal journal, PlanRequest request) {
+        return journal.queue().entries().stream()
+                .anyMatch(
+                        entry -> entry.restart().isPresent() && entry.request().equals(request));
     }
 
     private CompletableFuture<Admission> conclude(
@@ -340,7 +349,7 @@ public final class Admissions {
                         .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
     }
 
-    /** The same migration without patches, unless that gains nothing or would fill a disk. */
+    /** The same migration without patches, unless that gains nothing. */
     CompletableFuture<Optional<Migration>> inBulk(Journal journal, RunningMigration running) {
         Migration old = running.migration();
         var options = new PlanOptions(
@@ -362,13 +371,11 @@ public final class Admissions {
                                                 .isPresent()
                                 ? CompletableFuture.completedFuture(Optional.<Migration>empty())
                                 : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
-                                        .thenApply(ruling -> Optional.of(ruling.forecast)
-                                                .filter(_ -> ruling.objections.isEmpty())
-                                                .map(forecast -> old.carriedOutBy(
-                                                        plan,
-                                                        PlannedChange.claimOf(plan, journal.live(), old.edits())
-                                                                .footprint(),
-                                                        forecast))));
+                                        .thenApply(ruling -> Optional.of(old.carriedOutBy(
+                                                plan,
+                                                PlannedChange.claimOf(plan, journal.live(), old.edits())
+                                                        .footprint(),
+                                                ruling.whateverTheEstimate().forecast))));
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {

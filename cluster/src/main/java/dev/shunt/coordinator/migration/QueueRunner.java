@@ -69,7 +69,7 @@ public final class QueueRunner {
             return CompletableFuture.completedFuture(Optional.of(new Starter.Result.Applied()));
         }
         return admissions
-                .admit(journal, id, restarts.requestOf(queued.get()))
+                .admit(journal, id, queued.get().request())
                 .exceptionallyCompose(QueueRunner::refuseIfBroken)
                 .thenComposeAsync(admission -> record(id, stepFor(queued.get(), admission, journal)), term.loop())
                 .thenApply(result -> Optional.of(result).filter(_ -> !(result instanceof Starter.Result.Overtaken)));

@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
@@ -59,19 +58,6 @@ final class Restarts {
         var pacing = new Pacing(
                 admitted.forecast().pacing().surcharges(), entry.restart().get().allowedRowsPerSecond());
         return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
-    }
-
-    /** It is judged by its limits again, unless readers wait for it: what is set aside has to be built whatever that takes. */
-    PlanRequest requestOf(QueuedMigration entry) {
-        PlanRequest request = entry.request();
-        return entry.restart().isEmpty()
-                        || Collections.disjoint(entry.claim().footprint().changed(), viewsCatchingUp())
-                ? request
-                : new PlanRequest(
-                        request.sources(),
-                        request.options().keepingViewsFresh(),
-                        request.edits(),
-                        request.allowMassDrop());
     }
 
     private boolean isDue(QueuedMigration entry, Restart restart) {

@@ -4,6 +4,7 @@ import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
+import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
@@ -44,11 +45,13 @@ public final class MigrationAudit implements Observer {
     private final List<Expected> versions = new ArrayList<>(List.of(Expected.NOTHING));
     private final Set<Long> rolledBack = new HashSet<>();
     private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
-    private final Set<Long> outgrown = new HashSet<>();
     private final Set<Long> begun = new HashSet<>();
 
-    /** Those that have had to begin again. */
-    private final Set<Long> restarting = new HashSet<>();
+    /** Those that have had to begin again, and have not been reported as held since, with when they last began. */
+    private final Map<Long, Long> restarting = new HashMap<>();
+
+    /** Those that only build views again which are set aside, as the cluster would do anyway. */
+    private final Set<Long> mending = new HashSet<>();
 
     /** Those that had nothing left to do when they came out of the queue. */
     private final Set<Long> foundLive = new HashSet<>();
@@ -86,13 +89,14 @@ public final class MigrationAudit implements Observer {
         return token;
     }
 
-    public void cancelling(long migration) {
-        cancelled.add(migration);
+    public String requestingNothing() {
+        String token = requesting(Definition.PLAIN);
+        onlyEdits.put(token, Set.of());
+        return token;
     }
 
-    /** Otherwise one that is to begin again must do so. */
-    public void outgrowsItsLimits(long migration) {
-        outgrown.add(migration);
+    public void cancelling(long migration) {
+        cancelled.add(migration);
     }
 
     /** Otherwise no fault, replay or ordinary write may set a view aside. */
@@ -123,7 +127,7 @@ public final class MigrationAudit implements Observer {
     boolean isUndisturbed(long migration) {
         return awaitingPromotion.contains(migration)
                 && !cancelled.contains(migration)
-                && !restarting.contains(migration);
+                && !restarting.containsKey(migration);
     }
 
     /** Nothing has been written yet to the tables and columns that they add. */
@@ -138,6 +142,7 @@ public final class MigrationAudit implements Observer {
     public void reported(MigrationReport report) {
         if (report.phase() == Phase.HELD) {
             reportedHeld.add(report.id());
+            restarting.remove(report.id(), report.startedAtMillis());
         }
         boolean swapped = versionByMigration.containsKey(report.id()) && !rolledBack.contains(report.id());
         world.check(report.phase() != Phase.REFUSED, "%s was refused", report);
@@ -200,9 +205,6 @@ public final class MigrationAudit implements Observer {
                                 .map(DefinitionEdit::name)
                                 .collect(Collectors.toSet()));
             }
-            case Step.Dequeue step
-            when step.outcome() == Phase.ROLLED_BACK && outgrown.contains(step.migration()) ->
-                rolledBack.add(step.migration());
             case Step.Dequeue step -> {
                 world.check(
                         versions.stream()
@@ -215,8 +217,10 @@ public final class MigrationAudit implements Observer {
             }
             case Step.BeginMigration(Migration migration, var _) -> {
                 world.check(begun.add(migration.id()), "migration %d began twice", migration.id());
+                restarting.replace(migration.id(), migration.startedAtMillis());
                 if (migration.edits().isEmpty()) {
                     world.check(anySetAside || expectsReplanning, "%s changes nothing", migration.submission());
+                    mending.add(migration.id());
                     requested.putIfAbsent(migration.submission().token(), live());
                 }
                 note(
@@ -263,7 +267,7 @@ public final class MigrationAudit implements Observer {
                 world.check(
                         cancelled.contains(step.migration())
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
-                                        && edited.get(step.migration()).isEmpty()
+                                        && mending.contains(step.migration())
                                         && isAboutSettingAside(step.reason()))
                                 || isOwnRebuildMakingWay(step)
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
@@ -273,14 +277,14 @@ public final class MigrationAudit implements Observer {
             case Step.Requeue step -> {
                 world.count("migration: begins again");
                 world.check(
-                        (anySetAside && (holds.contains(step.migration()) || keepsARebuildWaiting(step, commit)))
+                        (anySetAside && mayMakeWay(step, commit))
                                 || (expectsOtherSemantics && step.reason().contains("another release"))
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
                                         && isAboutSettingAside(step.reason())),
                         "%s without cause",
                         step);
                 begun.remove(step.migration());
-                restarting.add(step.migration());
+                restarting.put(step.migration(), Long.MIN_VALUE);
                 anySetAside |= rebuilds.remove(step.migration());
             }
             case Step.SetAsideStores step -> {
@@ -327,18 +331,22 @@ public final class MigrationAudit implements Observer {
         return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
     }
 
-    private static boolean keepsARebuildWaiting(Step.Requeue step, Commit commit) {
+    /** Only for the cluster's own rebuild, if that waits for it, and never at the cost of a window or of views that stand still. */
+    private boolean mayMakeWay(Step.Requeue step, Commit commit) {
         Journal journal = commit.before().journal();
-        return journal.queue().entries().stream()
-                .filter(entry -> entry.claim().onlyBuildsAgain())
-                .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
-                .anyMatch(blocker -> blocker.migration() == step.migration());
+        Migration migration = journal.running(step.migration()).orElseThrow().migration();
+        boolean canWait = migration.hold()
+                || (migration.windowMillis().isEmpty()
+                        && migration.plan().rebuild().isEmpty());
+        return canWait
+                && journal.queue().entries().stream()
+                        .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX))
+                        .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
+                        .anyMatch(blocker -> blocker.migration() == step.migration());
     }
 
     private boolean isOwnRebuildMakingWay(Step.RollBack step) {
-        return anySetAside
-                && edited.get(step.migration()).isEmpty()
-                && step.reason().contains("made way");
+        return mending.contains(step.migration()) && step.reason().contains("made way");
     }
 
     private static boolean isAboutSettingAside(String reason) {

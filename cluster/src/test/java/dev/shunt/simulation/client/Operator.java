@@ -94,12 +94,23 @@ public final class Operator {
 
     /** Turns one feature on from a folder whose base is the plain graph, so that all else stays as it is live. */
     public CompletableFuture<MigrationReport> edit(Feature feature) {
+        return edit(feature, new PlanOptions(false, false, true, Optional.empty()));
+    }
+
+    public CompletableFuture<MigrationReport> edit(Feature feature, PlanOptions options) {
         Definition folder = Definition.PLAIN.toggle(feature);
-        var plan = new PlanRequest(folder.sources(), new PlanOptions(false, false, true, Optional.empty()))
+        var plan = new PlanRequest(folder.sources(), options)
                 .with(Edits.tracked(
                         new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(folder.sources()))));
         return apply(ApplyRequest.of(plan, audit.requestingOnly(feature), "colleague"))
                 .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
+    }
+
+    /** Edits nothing, and so at most builds views again that are set aside. */
+    public CompletableFuture<ApplyReply> applyUnchanged() {
+        var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, false, Optional.empty()))
+                .with(Edits.tracked(List.of()));
+        return apply(ApplyRequest.of(plan, audit.requestingNothing(), "colleague"));
     }
 
     /** Adds a view to the plain graph. The model does not know it, so nobody may read it. */
