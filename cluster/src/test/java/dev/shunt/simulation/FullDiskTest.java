@@ -27,6 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a migration that meets a full disk, though it was expected to fit. */
 class FullDiskTest {
@@ -126,6 +127,43 @@ class FullDiskTest {
                 "its return",
                 Calm.PATIENCE,
                 () -> cluster.log.witness().setAside().all().isEmpty());
+    }
+
+    @Test
+    void theWayBackFromARebuildGoesOnOnceThereIsRoom() {
+        long generation = cluster.state().generation().number();
+        AtomicInteger left = failARebuildBothWays();
+        assertThat(cluster.state().generation().number()).isLessThan(generation + 10);
+
+        left.set(0);
+
+        rehearsal.world.runUntil(
+                "its end",
+                Calm.PATIENCE,
+                () -> cluster.state().journal().running().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M6: the way back from a rebuild fills the disk again and again",
+            withExceptions = AssertionError.class)
+    void untilThenItDoesNotFillTheDiskAgain() {
+        AtomicInteger left = failARebuildBothWays();
+        int before = left.get();
+
+        rehearsal.world.runFor(ofSeconds(30));
+
+        assertThat(before - left.get()).as("further tries").isLessThan(2);
+    }
+
+    private AtomicInteger failARebuildBothWays() {
+        cluster.traffic.stop();
+        cluster.operator.allowRebuilds();
+        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        cluster.audits.migrations().cancelling(cluster.state().journal().lastMigration() + 1);
+        var _ = cluster.operator.begin(Change.REBUILD.target());
+        rehearsal.world.runFor(ofSeconds(60));
+        return left;
     }
 
     /** It is too slow to end, and some checkpoint holds a gigabyte for it on every node. */

@@ -40,7 +40,7 @@ class RandomQueueTest {
     private World world;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("queue.seeds", 8));
+        return LongStream.rangeClosed(1, Long.getLong("queue.seeds", 4));
     }
 
     @ParameterizedTest

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a view's own size keeps the cluster from building it again. */
 class SetAsideRebuildsTest {
@@ -77,6 +78,20 @@ class SetAsideRebuildsTest {
 
         assertThat(status().setAside()).isEmpty();
         assertThat(cluster.state().journal().running(slow)).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A3: a view that is set aside waits for an overlapping migration that has a window",
+            withExceptions = AssertionError.class)
+    void norDoesOneWithAWindowKeepTheViewSetAside() {
+        var budget = new Budget(Optional.of(Long.MAX_VALUE / 2), Optional.empty(), Optional.empty(), Optional.empty());
+        begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget.withShare(1e-7));
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(25));
+
+        assertThat(status().setAside()).as("what is still set aside").isEmpty();
     }
 
     @Test

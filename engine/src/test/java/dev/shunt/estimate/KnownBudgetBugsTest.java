@@ -230,6 +230,27 @@ class KnownBudgetBugsTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A change that replaces state by costlier state is admitted, though writers then have to wait",
+            withExceptions = AssertionError.class)
+    void soIsOneThatAlsoFreesALittle() {
+        loadScans();
+        rig.migrate(rig.plan(with("SELECT count(*) FROM scans")));
+        Plan plan = rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        StoreId count = rig.live().dataflow().stores().getLast().id();
+        var traffic = new Observations.Traffic(0.9, 0.5, Map.of(scans, 700_000.0, count, 2.0));
+
+        Forecast forecast = rig.forecast(plan, traffic, Budget.UNLIMITED);
+
+        if (Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK).isEmpty()) {
+            assertThat(forecast.estimate().upkeep().loadAfter())
+                    .as("the part of the time that the present writes take afterwards")
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
     /** The way back leaves out what is retained, so its groups have fewer accumulators than the live ones. */
     @Test
     void theWayBackIsEstimatedWhileAVersionIsRetained() {
