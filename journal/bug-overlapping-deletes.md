@@ -19,6 +19,12 @@ that had reserved its place counted rows that others deleted while it read.
   second waits for the first, and then counts none. One whose lookup took so long that it may have lost its locks takes them again, and counts again.
 - *A purge that has reserved its place* [locks all within its bounds](bug-writes-behind-a-load.md) while it reads, so a `DELETE` there counts after it.
 
+**Three bugs of the locks.**
+- *A deadlock lasted 5 to 7 s.* Eight writers with five `DELETE`s of skewed keys in each transaction committed 15 in six seconds. The request that closes a cycle
+  now takes the lock at once, and they commit 305. The first to commit still wins.
+- *Transactions with one `DELETE` deadlocked too,* and so failed: a row that one had written itself was locked only at its commit. It is now locked with the others.
+- *The locks of a node that had died stayed for 15 minutes,* and each of their keys held a `DELETE` up for 5 s. They now go once the node is missed or has restarted.
+
 A lookup in a table that has been dropped fails at once. It used to wait 12 s, and then blame a node.
 
 **Tests.** `OverlappingDeletesTest`, `LargeTransactionIT`, `LoadsTest`, `LockTableTest`, `WriteSenderTest`, `DroppedTableIT`.

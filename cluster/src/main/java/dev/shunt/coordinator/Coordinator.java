@@ -81,7 +81,7 @@ final class Coordinator {
         semantics = new SemanticsKeeper(term, roster, surroundings.planner());
         generations = new Generations(term, roster, pace, semantics);
         writes = new WriteIntake(term, roster, pace, generations);
-        locks = new DeleteLocks(term, writes);
+        locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());

@@ -43,6 +43,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -71,6 +72,7 @@ public final class FakeDatabase implements Database {
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
     private final AtomicLong rowsScanned = new AtomicLong();
     private final Map<String, StoreId> storeIds = new HashMap<>();
+    private final List<Integer> keysLocked = new CopyOnWriteArrayList<>();
     private final Map<Key, Long> deletedAt = new HashMap<>();
     private Map<Key, Row> committed = Map.of();
     private long position;
@@ -139,6 +141,11 @@ public final class FakeDatabase implements Database {
 
     public synchronized boolean hasLargeLoad() {
         return largeLoad.isPresent();
+    }
+
+    /** How many each request has named. */
+    public List<Integer> keysLocked() {
+        return keysLocked;
     }
 
     public synchronized Write lastWrite() {
@@ -215,7 +222,9 @@ public final class FakeDatabase implements Database {
             }
 
             @Override
-            public void lock(StoreId table, List<byte[]> keys) {}
+            public void lock(StoreId table, List<byte[]> keys) {
+                keysLocked.add(keys.size());
+            }
 
             @Override
             public boolean renew(StoreId table, List<byte[]> keys) {

@@ -73,6 +73,15 @@ class OverlappingDeletesTest {
     }
 
     @Test
+    void itLocksItsOwnRowsWithTheOthersAsWaitingForThoseAtTheCommitCouldDeadlock() throws SQLException {
+        execute(one, "BEGIN; INSERT INTO item (id) VALUES (2), (3)");
+        assertThat(delete(one, "1, 2")).isEqualTo(2);
+        assertThat(delete(one, "3")).isOne();
+
+        assertThat(rig.database().keysLocked()).containsExactly(2, 1);
+    }
+
+    @Test
     void aRowThatItDidNotCountStays() throws SQLException {
         execute(one, "BEGIN");
         assertThat(delete(one, "1, 5")).isOne();

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeysWritten;
@@ -15,11 +16,16 @@ import java.util.stream.LongStream;
 
 /** Locks rows for a DELETE by key before it counts them, and for any other deletion while it commits. */
 public final class DeleteLocks {
+    /** Stands for the gateway of a reservation, which the coordinator itself ends. */
+    private static final long NO_GATEWAY = 0;
+
     private final LeaderTerm term;
+    private final Roster roster;
     private final WriteIntake writes;
     private final LockTable table;
 
-    public DeleteLocks(LeaderTerm term, WriteIntake writes) {
+    public DeleteLocks(LeaderTerm term, Roster roster, WriteIntake writes) {
+        this.roster = roster;
         this.term = term;
         this.writes = writes;
         table = new LockTable(term.loop()::now);
@@ -75,7 +81,7 @@ public final class DeleteLocks {
         if (!loads.canReserve(request) || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))) {
             return CompletableFuture.completedFuture(false);
         }
-        var holder = new WritePart.Id(0, request.load());
+        var holder = new WritePart.Id(NO_GATEWAY, request.load());
         return (hasReservedAndLocked(request.load())
                         ? CompletableFuture.<Void>completedFuture(null)
                         : table.lock(holder, new KeysWritten(request.bounds(), Optional.empty())))
@@ -91,6 +97,8 @@ public final class DeleteLocks {
     }
 
     public void review() {
+        table.keepOnlyThoseOf(gateway -> gateway == NO_GATEWAY
+                || roster.reports().values().stream().anyMatch(report -> report.incarnation() == gateway));
         table.review();
     }
 

@@ -6,11 +6,15 @@ import dev.shunt.protocol.WritePart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -24,11 +28,14 @@ final class LockTable {
     /** For a holder that has locked nothing since the wait began. It is shorter, so that several who wait still take turns. */
     static final Duration WAIT_FOR_IDLE = Duration.ofSeconds(5);
 
-    /** A client may be silent in a transaction for ten minutes, so only a node that has died leaves locks for longer. */
+    /** A client may be silent in a transaction for ten minutes, so only a request that was lost leaves locks for longer. */
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(15);
 
     /** A new coordinator grants nothing for so long, in which the nodes tell it of the locks that they hold. */
     static final Duration GRACE = Duration.ofMillis(500);
+
+    /** A node may ask for locks before its first report has come. */
+    static final Duration UNTIL_HEARD = Duration.ofSeconds(2);
 
     /** Beyond this a key is waited for, but not held. */
     private static final int MOST_KEYS = 1 << 20;
@@ -87,7 +94,13 @@ final class LockTable {
 
     private record Held(Keys keys, Duration at) {}
 
-    private record Request(WritePart.Id holder, Keys keys, Duration since, CompletableFuture<Void> granted) {}
+    /** It does not wait for the {@code deadlocked}, who were waiting for its holder when it came. */
+    private record Request(
+            WritePart.Id holder,
+            Keys keys,
+            Duration since,
+            Set<WritePart.Id> deadlocked,
+            CompletableFuture<Void> granted) {}
 
     private final Supplier<Duration> clock;
     private final Duration createdAt;
@@ -100,10 +113,11 @@ final class LockTable {
     }
 
     CompletableFuture<Void> lock(WritePart.Id holder, KeysWritten keys) {
-        var request = new Request(holder, Keys.of(keys), clock.get(), new CompletableFuture<>());
+        var request = new Request(holder, Keys.of(keys), clock.get(), waitingFor(holder), new CompletableFuture<>());
         if (mustWait(request, waiting)) {
             waiting.add(request);
         } else {
+            takeFromOthers(request);
             grant(request);
         }
         return request.granted;
@@ -111,7 +125,7 @@ final class LockTable {
 
     /** For those that an earlier coordinator granted. */
     CompletableFuture<Void> restore(WritePart.Id holder, KeysWritten keys) {
-        var request = new Request(holder, Keys.of(keys), clock.get(), new CompletableFuture<>());
+        var request = new Request(holder, Keys.of(keys), clock.get(), Set.of(), new CompletableFuture<>());
         grant(request);
         return request.granted;
     }
@@ -137,6 +151,13 @@ final class LockTable {
         }
     }
 
+    /** The transactions of a node that has died never end, and each of their keys would hold somebody up. */
+    void keepOnlyThoseOf(LongPredicate gateways) {
+        held.entrySet()
+                .removeIf(locks -> !gateways.test(locks.getKey().gateway())
+                        && clock.get().minus(locks.getValue().at).compareTo(UNTIL_HEARD) >= 0);
+    }
+
     void review() {
         Duration now = clock.get();
         held.values().removeIf(locks -> now.minus(locks.at).compareTo(LONGEST_IDLE) > 0);
@@ -146,11 +167,7 @@ final class LockTable {
                 place++;
             } else {
                 waiting.remove(place);
-                held.forEach((holder, locks) -> {
-                    if (!holder.equals(next.holder) && locks.keys.meets(next.keys)) {
-                        locks.keys.remove(next.keys);
-                    }
-                });
+                takeFromOthers(next);
                 grant(next);
             }
         }
@@ -171,9 +188,36 @@ final class LockTable {
         return held.entrySet().stream()
                         .filter(other -> patient || other.getValue().at.compareTo(request.since) > 0)
                         .anyMatch(other -> !other.getKey().equals(request.holder)
+                                && !request.deadlocked.contains(other.getKey())
                                 && other.getValue().keys.meets(request.keys))
                 || (!held.containsKey(request.holder)
                         && ahead.stream().anyMatch(other -> other.keys.meets(request.keys)));
+    }
+
+    /** Those who hold locks and cannot go on before this one does, directly or through each other. */
+    private Set<WritePart.Id> waitingFor(WritePart.Id holder) {
+        var found = new HashSet<WritePart.Id>();
+        var unvisited = new ArrayDeque<>(List.of(holder));
+        while (held.containsKey(holder) && !unvisited.isEmpty()) {
+            WritePart.Id awaited = unvisited.remove();
+            for (Request request : waiting) {
+                if (held.containsKey(request.holder)
+                        && !request.deadlocked.contains(awaited)
+                        && held.get(awaited).keys.meets(request.keys)
+                        && found.add(request.holder)) {
+                    unvisited.add(request.holder);
+                }
+            }
+        }
+        return found;
+    }
+
+    private void takeFromOthers(Request request) {
+        held.forEach((holder, locks) -> {
+            if (!holder.equals(request.holder) && locks.keys.meets(request.keys)) {
+                locks.keys.remove(request.keys);
+            }
+        });
     }
 
     private void grant(Request request) {

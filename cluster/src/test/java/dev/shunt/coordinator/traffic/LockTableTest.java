@@ -8,6 +8,7 @@ import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.WritePart;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,40 @@ class LockTableTest {
         table.unlockAll(holder(1));
 
         assertThat(lock(3, 10)).isDone();
+    }
+
+    @Test
+    void theOneThatWouldCloseADeadlockTakesTheLockAtOnce() {
+        List.of(1, 2, 3, 4).forEach(holder -> assertThat(lock(holder, holder)).isDone());
+        CompletableFuture<Void> first = lock(1, 2);
+        CompletableFuture<Void> second = lock(2, 3);
+        CompletableFuture<Void> third = lock(3, 1, 4);
+        assertThat(third).isNotDone();
+
+        table.unlockAll(holder(4));
+        assertThat(third).isDone();
+        assertThat(second).isNotDone();
+        table.unlockAll(holder(3));
+        assertThat(second).isDone();
+        assertThat(first).isNotDone();
+    }
+
+    @Test
+    void theLocksOfANodeThatIsGoneAreGivenBack() {
+        var _ = lock(1, 10, 11);
+        var _ = table.lock(new WritePart.Id(8, 1), keys(true, 12));
+        table.keepOnlyThoseOf(gateway -> gateway == 8);
+        CompletableFuture<Void> second = lock(2, 10);
+        assertThat(second)
+                .as("a node can ask before the coordinator has heard its report")
+                .isNotDone();
+
+        now = LockTable.UNTIL_HEARD;
+        table.keepOnlyThoseOf(gateway -> gateway == 8);
+        table.review();
+        assertThat(second).isDone();
+        assertThat(lock(3, 11)).isDone();
+        assertThat(lock(3, 12)).isNotDone();
     }
 
     private CompletableFuture<Void> lock(int holder, int... keys) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows that a transaction's DELETEs by key have counted, so that no other counts them too.
@@ -54,22 +55,32 @@ final class CountedRows {
         this.memory = memory;
     }
 
-    /** Whether any key has been looked up, with or without a row. */
+    /** Whether any key has been locked or looked up, with or without a row. */
     boolean hasLooked() {
         return locks.isPresent();
     }
 
-    /** Those that have rows stay locked. */
-    FoundKeys lockAndFind(Store.Table table, List<byte[]> keys) {
+    /** For the rows that the transaction has written itself. Left until its commit, they would be locked out of order. */
+    void lock(Store.Table table, List<byte[]> keys) {
         locks = locks.or(() -> Optional.of(database.rowLocks()));
+        var _ = cancellation.interruptibly(() -> {
+            locks.orElseThrow().lock(table.id(), keys);
+            return true;
+        });
+    }
+
+    /** Those that have rows stay locked. So do {@code ownKeys}, which are taken in the same step, lest two statements deadlock. */
+    FoundKeys lockAndFind(Store.Table table, List<byte[]> keys, List<byte[]> ownKeys) {
+        locks = locks.or(() -> Optional.of(database.rowLocks()));
+        List<byte[]> all = Stream.concat(keys.stream(), ownKeys.stream()).toList();
         List<byte[]> unwanted = keys;
         try {
             FoundKeys found = cancellation.interruptibly(() -> {
-                locks.orElseThrow().lock(table.id(), keys);
+                locks.orElseThrow().lock(table.id(), all);
                 FoundKeys first = database.findKeys(table, keys);
                 // That can take long, as behind a large load. The client has heard nothing yet, so it can take its turn
                 // again.
-                return locks.orElseThrow().renew(table.id(), keys) ? database.findKeys(table, keys) : first;
+                return locks.orElseThrow().renew(table.id(), all) ? database.findKeys(table, keys) : first;
             });
             unwanted = IntStream.range(0, keys.size())
                     .filter(i -> !found.present()[i])

@@ -252,22 +252,25 @@ public final class Transaction {
     public long delete(Store.Table table, List<RowChange> deletions) {
         Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
         var unknown = new ArrayList<RowChange>();
-        long rows = 0;
+        var ownKeys = new ArrayList<byte[]>();
         for (RowChange deletion : deletions) {
             Optional<byte[]> own = uncommitted.map(changed -> changed.latest(deletion.key(), buffer.size()));
             if (own.isEmpty()) {
                 unknown.add(deletion);
             } else if (own.get().length > 0) {
                 write(deletion);
-                rows++;
+                ownKeys.add(deletion.key());
             }
         }
-        return unknown.isEmpty() ? rows : rows + deleteCommitted(table, unknown);
+        if (unknown.isEmpty() && !ownKeys.isEmpty()) {
+            counted.lock(table, ownKeys);
+        }
+        return ownKeys.size() + (unknown.isEmpty() ? 0 : deleteCommitted(table, unknown, ownKeys));
     }
 
-    private long deleteCommitted(Store.Table table, List<RowChange> deletions) {
+    private long deleteCommitted(Store.Table table, List<RowChange> deletions, List<byte[]> ownKeys) {
         Database.FoundKeys found = counted.lockAndFind(
-                table, deletions.stream().map(RowChange::key).toList());
+                table, deletions.stream().map(RowChange::key).toList(), ownKeys);
         long rows = 0;
         for (int i = 0; i < deletions.size(); i++) {
             RowChange deletion = deletions.get(i);
