@@ -15,7 +15,16 @@ If each transaction has a record between two of the one before, no prefix of the
   tells. Before that the scout asks the transaction coordinator between the two ends, and makes no cut while it is in doubt.
 - A cut can have gaps, which the position keeps. The next is read from the first gap, and the records that went ahead are applied again, so the last of a key wins.
 - Debezium's records name their transaction. One is left out while any partition has had a record of it in the last second, and so is all behind it
-  (`DatabaseTransactions`).
+  (`DatabaseTransactions`). If the records carry the connector's metadata, the scout also reads the last record of its topic of transactions,
+  and one that has begun there waits until a second after its end (`Boundaries`).
+
+**Three bugs of that fix.**
+- When a partition's leader changed within a transaction, the source stopped for good, saying that records were lost. Its position lay after the new leader's
+  marker, but named the epoch of the last record. That was so before, but only a new run sought the position, and now each cut does. The epoch now follows markers too.
+- The consumer gets nothing behind an open transaction, so one that was left open held up every partition of every topic. A cut is now split among
+  the groups of partitions that share no transaction, and each part is read only once it can be (`CutQueue`).
+- A user with a quota could not read at all. The broker answered the second fetch with nothing, the source began again, and the first fetch used the
+  quota up again. The second fetch now waits. It counts against the quota, so such a source reads half as fast as it did.
 
 **Tests.** `KafkaSourceIT`, `CutsTest`. The way of Kafka 3 is tested without a broker; the first also passed once on one with `transaction.version=1`.
 
@@ -24,6 +33,7 @@ and Debezium's are parsed twice and land a second later. While it waits, the sco
 A backlog is one commit, which a failover begins again. An earlier release ignores the gaps in a position, and so applies and counts some records again.
 A new version of Kafka's client may need changes in `BatchFetcher`.
 
-**Still open: a connector that stalls.** A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
-The first must land and the second must not, so no reader of these topics can do both, however long it waits. It would take the connector's optional
-topic of transactions, which is off by default, and a setting that names it. `CutsTest` has the case.
+**Still open: a connector that stalls, and announces no ends.** A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
+The first must land and the second must not, so no reader of these topics can do both, however long it waits. The topic of transactions
+is off by default, and SQL Server's connector writes an end there only when the next transaction begins. `CutsTest` has the case.
+A stall of one partition alone, while the end gets through, splits a transaction too.

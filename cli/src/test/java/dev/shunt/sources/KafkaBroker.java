@@ -3,6 +3,7 @@ package dev.shunt.sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.testing.Eventually;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -26,16 +28,23 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real Kafka broker in a process of its own, run from the tests' class path. */
 final class KafkaBroker implements AutoCloseable {
+    private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule";
     private static final String SETTINGS = """
             process.roles=broker,controller
             node.id=1
             controller.quorum.voters=1@127.0.0.1:%2$d
-            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+            sasl.enabled.mechanisms=PLAIN
+            listener.name.sasl_plaintext.plain.sasl.jaas.config=%5$s required user_reader="secret";
+            quota.window.num=3
             controller.listener.names=CONTROLLER
             log.dirs=%3$s
             offsets.topic.replication.factor=1
@@ -47,15 +56,16 @@ final class KafkaBroker implements AutoCloseable {
             log.cleaner.backoff.ms=100
             """;
 
-    private final int port = Ports.reserve(2);
+    private final int port = Ports.reserve(3);
     private final Path folder;
-    private final Process process;
+    private volatile Process process;
 
     /** Does not wait for it to serve; its clients do. */
     KafkaBroker(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         String settings = Files.writeString(
-                        folder.resolve("server.properties"), SETTINGS.formatted(port, port + 1, folder.resolve("data")))
+                        folder.resolve("server.properties"),
+                        SETTINGS.formatted(port, port + 1, folder.resolve("data"), port + 2, LOGIN))
                 .toString();
         Process format = java("kafka.tools.StorageTool", "format", "-c", settings, "--cluster-id=" + Uuid.randomUuid());
         if (format.onExit().join().exitValue() != 0) {
@@ -66,8 +76,37 @@ final class KafkaBroker implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
+    /** Gives every partition a new leader's epoch. */
+    void restart() throws IOException {
+        process.destroy();
+        process.onExit().join();
+        process = java("kafka.Kafka", folder.resolve("server.properties").toString());
+    }
+
     String address() {
         return "127.0.0.1:" + port;
+    }
+
+    /** Settings for a user who logs in, and may fetch only so many bytes a second. */
+    SourceSpec.Kafka userWithQuota(double bytesPerSecond) throws ExecutionException, InterruptedException, IOException {
+        try (Admin admin = admin()) {
+            admin.alterClientQuotas(List.of(new ClientQuotaAlteration(
+                            new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "reader")),
+                            List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond)))))
+                    .all()
+                    .get();
+        }
+        Path properties = Files.writeString(folder.resolve("reader.properties"), """
+                security.protocol=SASL_PLAINTEXT
+                sasl.mechanism=PLAIN
+                sasl.jaas.config=%s required username="reader" password="secret";
+                """.formatted(LOGIN));
+        return new SourceSpec.Kafka(
+                "127.0.0.1:" + (port + 2),
+                SourceSpec.Format.JSON,
+                Optional.of(properties.toString()),
+                Optional.empty(),
+                Optional.empty());
     }
 
     void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {

@@ -41,6 +41,10 @@ class KafkaSourceIT {
             CREATE TABLE relayed (id INT PRIMARY KEY);
             CREATE TABLE ledgers (id INT PRIMARY KEY, n INT);
             CREATE TABLE forgotten (id INT PRIMARY KEY);
+            CREATE TABLE rationed (id INT PRIMARY KEY);
+            CREATE TABLE hindered (id INT);
+            CREATE TABLE stalling (id INT PRIMARY KEY);
+            CREATE TABLE elected (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
@@ -392,6 +396,80 @@ class KafkaSourceIT {
     }
 
     @Test
+    void aTransactionThatIsLeftOpenHoldsUpOnlyThePartitionsThatItMust() throws Exception {
+        broker.createTopic("hindered", 4);
+        follow("hindered", Format.JSON, Optional.empty());
+        try (Producer<String, String> stuck = broker.producer(Map.of("transactional.id", "stuck"));
+                Producer<String, String> other = broker.producer(Map.of("transactional.id", "other"));
+                Producer<String, String> apart = broker.producer(Map.of("transactional.id", "apart"))) {
+            List.of(stuck, other, apart).forEach(transactional -> {
+                transactional.initTransactions();
+                transactional.beginTransaction();
+            });
+            stuck.send(hindered(0, 1)).get();
+            other.send(hindered(0, 2)).get();
+            other.send(hindered(1, 3)).get();
+            other.commitTransaction();
+            apart.send(hindered(2, 4)).get();
+            apart.commitTransaction();
+            producer.send(hindered(3, 5)).get();
+            rig.awaitRows("SELECT id FROM hindered ORDER BY id", "4", "5");
+
+            stuck.abortTransaction();
+            rig.awaitRows("SELECT id FROM hindered ORDER BY id", "2", "3", "4", "5");
+        }
+    }
+
+    @Test
+    void aMarkerThatANewLeaderWroteIsNotTakenForLostRecords() throws Exception {
+        broker.createTopic("elected", 1);
+        try (Producer<String, String> slow =
+                broker.producer(Map.of("transactional.id", "elected", "transaction.timeout.ms", 600_000))) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(new ProducerRecord<>("elected", "{\"id\": 1}")).get();
+            broker.restart();
+            slow.commitTransaction();
+        }
+        follow("elected", Format.JSON, Optional.empty());
+        rig.awaitRows("TABLE elected", "1");
+        send("elected", null, "{\"id\": 2}");
+        rig.awaitRows("SELECT id FROM elected ORDER BY id", "1", "2");
+    }
+
+    @Test
+    void aUserWhoLogsInIsReadForThoughItsQuotaAllowsOnlyOneFetchAtATime() throws Exception {
+        SourceSpec.Kafka user = broker.userWithQuota(200_000);
+        broker.createTopic("rationed", 1);
+        send("rationed", null, "{\"id\": 1" + " ".repeat(350_000) + "}");
+        rig.declare(Map.of(
+                "source",
+                new SourceSpec(Map.of("rationed", "rationed"), Optional.empty(), Optional.empty(), Optional.of(user))));
+        rig.awaitRows("TABLE rationed", "1");
+    }
+
+    @Test
+    void aTransactionThatDebeziumHasBegunWaitsForItsEnd() throws Exception {
+        String change = """
+                {"op":"c","source":{"name":"shop","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
+        String boundary = "{\"status\":\"%s\",\"id\":\"%s\"}";
+        broker.createTopic("stalling", 1);
+        broker.createTopic("shop.transaction", 1);
+        send("shop.transaction", null, boundary.formatted("BEGIN", "7:400"));
+        send("stalling", null, change.formatted(7, 1));
+        send("shop.transaction", null, boundary.formatted("END", "7:600"));
+        send("shop.transaction", null, boundary.formatted("BEGIN", "8:450"));
+        send("stalling", null, change.formatted(8, 2));
+        follow("stalling", Format.DEBEZIUM, Optional.empty());
+        eventually(() -> assertThat(rig.query("TABLE stalling")).isNotEmpty());
+        assertThat(rig.query("TABLE stalling")).hasSize(1);
+
+        send("stalling", null, change.formatted(8, 3));
+        send("shop.transaction", null, boundary.formatted("END", "8:700"));
+        rig.awaitRows("SELECT id FROM stalling ORDER BY id", "1", "2", "3");
+    }
+
+    @Test
     void brokenCredentialsAreNotQuoted() throws IOException {
         Path properties = Files.writeString(folder.resolve("client.properties"), """
                 security.protocol=SASL_PLAINTEXT
@@ -420,6 +498,10 @@ class KafkaSourceIT {
     private static void enter(Producer<String, String> writer, int partition, int id, int n) throws Exception {
         writer.send(new ProducerRecord<>("ledgers", partition, null, "{\"id\": %d, \"n\": %d}".formatted(id, n)))
                 .get();
+    }
+
+    private static ProducerRecord<String, String> hindered(int partition, int id) {
+        return new ProducerRecord<>("hindered", partition, null, "{\"id\": " + id + "}");
     }
 
     private static void send(String topic, String key, String value) throws Exception {

@@ -159,16 +159,18 @@ public final class Node {
                 shape.firstVoters(),
                 coordinator.ledger(),
                 memory.logBytes());
+        var sources = new Sources(
+                gateway,
+                coordinator.ledger()::sourceOffsets,
+                () -> coordinator.ledger().state().catalogOfTheClock());
+        var _ = sources.standBy();
         coordinator.attach(
                 log,
                 transport,
                 shape,
                 memory.limits(folder.shape().orElse(shape)),
                 background,
-                new Sources(
-                        gateway,
-                        coordinator.ledger()::sourceOffsets,
-                        () -> coordinator.ledger().state().catalogOfTheClock()),
+                sources,
                 new KeyReader(loadFiles, () -> new HashFile(scratch), background));
 
         var directory = new Directory(settings, new ThreadLoop("directory"), transport, known -> {

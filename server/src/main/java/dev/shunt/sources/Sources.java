@@ -48,6 +48,11 @@ public final class Sources implements SourceHost {
         register = new Register(database, sourceOffsets);
     }
 
+    /** For every node, whether it coordinates or not. Interrupting the thread ends it. */
+    public Thread standBy() {
+        return Standby.start(register);
+    }
+
     @Override
     public void review() {
         tickInto(Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS)));

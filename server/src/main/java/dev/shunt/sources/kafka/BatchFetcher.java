@@ -2,10 +2,12 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Halt;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.ApiVersions;
@@ -39,6 +41,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class BatchFetcher implements AutoCloseable {
     private static final int PATIENCE_MILLIS = 30_000;
+    private static final Duration PAUSE = Duration.ofMillis(100);
     private static final int PARTITION_BYTES = 1 << 20;
     private static final int FETCH_BYTES = 8 << 20;
     /** Later ones name a topic by its id, which brokers before 2.8 do not have. */
@@ -46,8 +49,10 @@ final class BatchFetcher implements AutoCloseable {
 
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
+    private final TopicAdmin admin;
 
-    BatchFetcher(ConsumerConfig config) {
+    BatchFetcher(ConsumerConfig config, TopicAdmin admin) {
+        this.admin = admin;
         client = ClientUtils.createNetworkClient(
                 config,
                 config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG),
@@ -66,11 +71,40 @@ final class BatchFetcher implements AutoCloseable {
                 null);
     }
 
-    /** Gives some batches of these partitions, each one's in order. One whose leader is changing gives none. */
-    void fetch(
+    /** Gives all batches between these offsets, and perhaps later ones. */
+    void fetchAll(
             Map<TopicPartition, Long> from,
-            Map<String, TopicDescription> topics,
+            Map<TopicPartition, Long> to,
             BiConsumer<TopicPartition, RecordBatch> action) {
+        var next = new HashMap<>(from);
+        long movedAt = System.nanoTime();
+        while (true) {
+            next.entrySet().removeIf(place -> place.getValue() >= to.get(place.getKey()));
+            if (next.isEmpty()) {
+                return;
+            }
+            Map<TopicPartition, Long> before = Map.copyOf(next);
+            fetch(before, (partition, batch) -> {
+                next.merge(partition, batch.nextOffset(), Math::max);
+                action.accept(partition, batch);
+            });
+            if (!next.equals(before)) {
+                movedAt = System.nanoTime();
+            } else if (Duration.ofNanos(System.nanoTime() - movedAt).toMillis() > PATIENCE_MILLIS) {
+                throw Halt.retrying("Kafka sends nothing of " + next.keySet());
+            } else {
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    /**
+     * Gives some batches of these partitions, each one's in order. One whose leader is changing gives none, and so does a broker
+     * at which the user is over its quota.
+     */
+    void fetch(Map<TopicPartition, Long> from, BiConsumer<TopicPartition, RecordBatch> action) {
+        Map<String, TopicDescription> topics = admin.describeAll(
+                from.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet()));
         var byLeader = new HashMap<Node, Map<TopicPartition, FetchRequest.PartitionData>>();
         from.forEach((partition, offset) -> {
             TopicDescription topic = topics.get(partition.topic());

@@ -32,11 +32,11 @@ final class Consumers {
         return connect(spec, source, Admin::create);
     }
 
-    static BatchFetcher openFetcher(SourceSpec.Kafka spec, String source) {
+    static BatchFetcher openFetcher(SourceSpec.Kafka spec, String source, TopicAdmin admin) {
         return connect(spec, source, properties -> {
             properties.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
             properties.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
-            return new BatchFetcher(new ConsumerConfig(properties));
+            return new BatchFetcher(new ConsumerConfig(properties), admin);
         });
     }
 

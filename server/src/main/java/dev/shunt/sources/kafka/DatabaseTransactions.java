@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Follows the transactions of Debezium's database through the log. Their records name them, but none says that it is the
- * last. So one counts as ended once no partition has had a record of it for a while.
+ * last. So one counts as ended once no partition has had a record of it for a while, unless {@link Boundaries} say otherwise.
  */
 final class DatabaseTransactions {
     /** What names a transaction in PostgreSQL and Oracle, in MySQL, and in SQL Server. */
@@ -28,6 +28,18 @@ final class DatabaseTransactions {
 
     private final Map<String, Documents> documents = new HashMap<>();
     private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
+    private final Set<String> announcers = new HashSet<>();
+    private Set<String> begun = Set.of();
+
+    /** The connectors whose records show that they announce where transactions begin and end. */
+    Set<String> announcers() {
+        return announcers;
+    }
+
+    /** As {@link Boundaries#unfinished} gives them. */
+    void awaitEndOf(Set<String> transactions) {
+        begun = transactions;
+    }
 
     /** Empty for the rows of a snapshot, and for whatever is not a change that names its transaction. */
     Optional<String> transactionOf(String topic, byte[] value) {
@@ -40,6 +52,10 @@ final class DatabaseTransactions {
                     .parse(value)
                     .payload();
             JsonNode source = change.path("source");
+            // That of SQL Server announces an end only when the next transaction begins.
+            if (change.hasNonNull("transaction") && !source.has("commit_lsn")) {
+                announcers.add(source.path("name").asText());
+            }
             return NAMING_FIELDS.stream()
                     .filter(field -> source.hasNonNull(field)
                             && !change.path("op").asText().equals("r"))
@@ -74,6 +90,12 @@ final class DatabaseTransactions {
                 .filter(run -> run.to > settled.getOrDefault(partition, 0L)
                         || unfinished.getOrDefault(partition, OffsetSet.EMPTY).meets(run.from, run.to))
                 .forEach(run -> waiting.add(run.transaction)));
+        // One that another has followed has ended, even if that was never announced.
+        runs.values().stream()
+                .filter(own -> !own.isEmpty())
+                .map(own -> own.getLast().transaction)
+                .filter(this::isBegun)
+                .forEach(waiting::add);
         boolean grown = true;
         while (grown) {
             grown = false;
@@ -89,6 +111,11 @@ final class DatabaseTransactions {
             }
         });
         return first;
+    }
+
+    /** The connector of PostgreSQL adds a place in the log to the id. */
+    private boolean isBegun(String transaction) {
+        return begun.stream().anyMatch(id -> id.equals(transaction) || id.startsWith(transaction + ":"));
     }
 
     private static boolean addThoseBehind(Deque<Run> runs, Set<String> waiting) {

@@ -7,6 +7,7 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.Target;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class KafkaReader {
         this.sink = sink;
         this.fetcher = fetcher;
         debezium = Optional.of(new DatabaseTransactions()).filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
-        watch = new TransactionWatch(admin, fetcher, debezium);
+        watch = new TransactionWatch(fetcher, debezium);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -75,12 +76,30 @@ public final class KafkaReader {
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
         try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()));
-                BatchFetcher fetcher = Consumers.openFetcher(spec, sink.name())) {
+                BatchFetcher fetcher = Consumers.openFetcher(spec, sink.name(), admin)) {
             new KafkaReader(spec, consumer, admin, fetcher, sink).follow();
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
             throw Halt.stopped("Kafka: " + e.getMessage());
+        } finally {
+            close(consumer);
+        }
+    }
+
+    /** Makes the requests that a run begins with, and lands nothing. */
+    public static void warmUp(SourceSpec.Kafka spec, String source, Collection<String> topics) {
+        Consumer<byte[], byte[]> consumer = Consumers.open(spec, source);
+        try (var admin = new TopicAdmin(Consumers.openAdmin(spec, source))) {
+            for (String topic : topics) {
+                var first = List.of(new TopicPartition(topic, 0));
+                var _ = admin.cleanupOf(topic);
+                var _ = admin.idOf(topic);
+                var _ = admin.endsOf(first);
+                consumer.assign(first);
+                consumer.endOffsets(first, PATIENCE).forEach(consumer::seek);
+                var _ = consumer.poll(POLL);
+            }
         } finally {
             close(consumer);
         }
@@ -255,7 +274,7 @@ public final class KafkaReader {
                             .collect(Collectors.toMap(
                                     partition -> partition,
                                     partition -> placeIn(partition).offset())))
-                    .ifPresent(cut -> cut.forEach(this::aimAt));
+                    .forEach(this::aimAt);
         }
         List<TopicPartition> unfinished = shortOfCut();
         consumer.pause(assigned);
@@ -293,8 +312,8 @@ public final class KafkaReader {
         try {
             records.forEach(this::take);
             records.nextOffsets()
-                    .forEach((partition, next) ->
-                            topics.get(partition.topic()).skipTo(partition.partition(), next.offset(), sink));
+                    .forEach((partition, next) -> topics.get(partition.topic())
+                            .skipTo(partition.partition(), next.offset(), next.leaderEpoch(), sink));
         } catch (Halt halt) {
             if (halt.state() == State.STOPPED) {
                 commit();

@@ -14,7 +14,7 @@ record Offsets(Map<Integer, Topic> tables) {
     /**
      * @param id Kafka's own, which a topic that is deleted and created again does not keep
      * @param next by partition, the first offset that is yet to be read
-     * @param leaderEpochs by partition, that of the last record, by which Kafka can tell if a new leader lacks it
+     * @param leaderEpochs by partition, that of the last batch that was read, by which Kafka can tell if a new leader lacks it
      * @param begunAtMillis when it was last read from its beginning
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
      */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -42,6 +43,11 @@ final class ProducerTransactions {
     /** By producer, its last in each partition whose marker lies before the moment, since the last answer. */
     private final Map<Long, Map<TopicPartition, Share>> closed = new HashMap<>();
 
+    /** For the producers that are in a transaction, or were since the last answer. */
+    private final Map<Long, TopicPartition> lastWritten = new HashMap<>();
+    /** Leads from each partition to the one that stands for its group. */
+    private final Map<TopicPartition, TopicPartition> parents = new HashMap<>();
+
     private Map<TopicPartition, Long> moment = Map.of();
     private Set<Long> doubtful = Set.of();
 
@@ -53,6 +59,10 @@ final class ProducerTransactions {
     }
 
     void addRecords(TopicPartition partition, long producer, short epoch, long from, long to) {
+        TopicPartition before = lastWritten.put(producer, partition);
+        if (before != null && !groupOf(before).equals(groupOf(partition))) {
+            parents.put(groupOf(partition), groupOf(before));
+        }
         List<Long> edges = open.computeIfAbsent(new Place(producer, partition), place -> new Share(place, epoch)).edges;
         if (!edges.isEmpty() && edges.getLast() == from) {
             edges.set(edges.size() - 1, to);
@@ -68,6 +78,21 @@ final class ProducerTransactions {
             share.markerEpoch = epoch;
             file(share);
         }
+    }
+
+    /** The same for two partitions that one transaction may have written to, or that others link in that way. */
+    TopicPartition groupOf(TopicPartition partition) {
+        TopicPartition group = partition;
+        while (parents.containsKey(group)) {
+            group = parents.get(group);
+        }
+        return group;
+    }
+
+    /** For the partitions that have one, the first offset of a transaction whose marker has not been read. */
+    Map<TopicPartition, Long> firstOpen() {
+        return open.values().stream()
+                .collect(Collectors.toMap(share -> share.place.partition, share -> share.edges.getFirst(), Math::min));
     }
 
     /** The producers for which the last call of {@link #unfinished} had no answer. */
@@ -105,6 +130,9 @@ final class ProducerTransactions {
             return Optional.empty();
         }
         closed.clear();
+        lastWritten
+                .keySet()
+                .retainAll(shares.stream().map(share -> share.place.producer).collect(Collectors.toSet()));
         return Optional.of(offsets);
     }
 

@@ -30,6 +30,8 @@ final class Scout {
     private final BatchFetcher fetcher;
     private final ProducerTransactions producers = new ProducerTransactions();
     private final Optional<DatabaseTransactions> database;
+    private final Boundaries boundaries;
+    private final CutQueue cuts = new CutQueue();
     private final Map<TopicPartition, Long> next = new HashMap<>();
     private final Deque<Ends> earlier = new ArrayDeque<>();
     private Optional<Round> round = Optional.empty();
@@ -39,6 +41,7 @@ final class Scout {
         this.admin = admin;
         this.fetcher = fetcher;
         this.database = database;
+        boundaries = new Boundaries(admin, fetcher, SETTLE);
     }
 
     /** Whether the last step has read something, and has more to read. */
@@ -47,32 +50,40 @@ final class Scout {
     }
 
     /**
-     * Reads a little further, and gives a cut if it has come to one.
+     * Reads a little further, and gives a cut if it has come to one. Partitions that it leaves out have nothing to add.
      *
      * @param unread for each partition, the first offset that has not landed
      */
-    Optional<Map<TopicPartition, OffsetSet>> step(Map<TopicPartition, Long> unread) {
+    Map<TopicPartition, OffsetSet> step(Map<TopicPartition, Long> unread) {
         unread.forEach(next::putIfAbsent);
         busy = false;
         round = round.or(this::beginRound);
         if (round.isEmpty()) {
-            return Optional.empty();
+            return Map.of();
         }
         Round current = round.get();
         Map<TopicPartition, Long> behind = behind(current);
         if (!behind.isEmpty()) {
-            fetcher.fetch(
-                    behind,
-                    admin.describeAll(topicsOf(behind)),
-                    (partition, batch) -> add(partition, batch, current.ends.get(partition)));
+            fetcher.fetch(behind, (partition, batch) -> add(partition, batch, current.ends.get(partition)));
             Map<TopicPartition, Long> left = behind(current);
             if (!left.isEmpty()) {
                 busy = !left.equals(behind);
-                return Optional.empty();
+                return Map.of();
             }
         }
         round = Optional.empty();
-        return producers.unfinished(current.notEnding).map(unfinished -> cut(current, unfinished));
+        var readable = new HashMap<>(cuts.takeReadable(producers.firstOpen()));
+        producers
+                .unfinished(current.notEnding)
+                .ifPresent(unfinished -> cuts.add(cut(current, unfinished), this::groupOf));
+        cuts.takeReadable(producers.firstOpen())
+                .forEach((partition, offsets) -> readable.merge(partition, offsets, OffsetSet::plus));
+        return readable;
+    }
+
+    /** A transaction of Debezium's can span all partitions. */
+    private Object groupOf(TopicPartition partition) {
+        return database.isPresent() ? database.get() : producers.groupOf(partition);
     }
 
     /** Empty while there is a partition that the reader has yet to notice, as a transaction may have written to it. */
@@ -86,6 +97,7 @@ final class Scout {
         if (partitions != next.size()) {
             return Optional.empty();
         }
+        database.ifPresent(transactions -> transactions.awaitEndOf(boundaries.unfinished(transactions.announcers())));
         producers.moveTo(moment);
         Set<Long> notEnding = admin.notEnding(producers.doubtful());
         Map<TopicPartition, Long> ends = admin.endsOf(next.keySet());

@@ -97,7 +97,7 @@ final class TopicProgress {
     }
 
     void take(ConsumerRecord<byte[], byte[]> record, Sink sink) {
-        skipTo(record.partition(), record.offset(), sink);
+        skipTo(record.partition(), record.offset(), record.leaderEpoch(), sink);
         if (record.offset() >= endOf(record.partition())) {
             return;
         }
@@ -109,7 +109,6 @@ final class TopicProgress {
             apply(record, sink).ifPresent(why -> reject(record, why, sink));
         }
         next.put(record.partition(), record.offset() + 1);
-        record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
     }
 
     private long endOf(int partition) {
@@ -144,7 +143,7 @@ final class TopicProgress {
      * that compaction has removed. Only a removed tombstone is a loss, and an unread one is younger than the time at which
      * the source was last up to date.
      */
-    void skipTo(int partition, long reached, Sink sink) {
+    void skipTo(int partition, long reached, Optional<Integer> leaderEpoch, Sink sink) {
         long offset = Math.min(reached, endOf(partition));
         long from = next.get(partition);
         if (offset > from && cleanup.tombstoneLife().isPresent()) {
@@ -157,6 +156,9 @@ final class TopicProgress {
             }
         }
         next.put(partition, offset);
+        // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were
+        // lost.
+        leaderEpoch.ifPresent(epoch -> leaderEpochs.put(partition, epoch));
     }
 
     private void apply(Effect effect, Sink sink) {

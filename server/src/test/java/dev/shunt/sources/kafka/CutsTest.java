@@ -84,6 +84,19 @@ class CutsTest {
     }
 
     @Test
+    void oneThatDebeziumHasAnnouncedWaitsUntilItEndsOrAnotherFollows() {
+        debezium.add(LEFT, 0, "shop 7");
+        debezium.add(RIGHT, 0, "shop 71");
+        debezium.awaitEndOf(Set.of("shop 71:500"));
+        assertThat(debezium.firstUnfinished(Map.of(LEFT, 1L, RIGHT, 1L), Map.of()))
+                .isEqualTo(Map.of(RIGHT, 0L));
+
+        debezium.add(RIGHT, 1, "shop 72");
+        assertThat(debezium.firstUnfinished(Map.of(LEFT, 1L, RIGHT, 2L), Map.of()))
+                .isEmpty();
+    }
+
+    @Test
     void theRowsOfASnapshotAreNoTransaction() {
         String change = "{\"op\":\"%s\",\"source\":{\"txId\":7}}";
 

@@ -1,0 +1,15 @@
+# P3: a Kafka source took 6 to 21 s to read again after a failover
+
+**How it showed.** `promises/run ./shunt kafka`, on a machine with several times more work than cores. Twice the source also gave up on `describeConfigs`,
+though the broker was up.
+
+**Cause.** Only the coordinator had ever run Kafka's client. A new one loaded its classes on the first connection, which is over half a second of processor time
+in two threads, one after the other. They got a third to an eighth of a core, as the node was also replaying the log. The 5 s of the first request ran meanwhile.
+
+**Fix.** Every node makes a run's first requests once, as soon as it learns of a source (`Standby`). It lands nothing, and ignores any error.
+
+**Test.** `StandbyTest`. In that scenario, alone on three cores, a new coordinator's source streamed after 3.3 and 3.2 s before, and after 0.9 s twice now.
+
+**Cost.** Every node logs in to the brokers once for each source, and keeps the client's classes in memory.
+
+**Still open.** When all nodes start at once, none has had the time. That took 9.2 s before and 4.5 s now, in one run each. The overloaded machine was not tried again.
