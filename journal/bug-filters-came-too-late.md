@@ -26,9 +26,6 @@ row's key. `WHERE opened > current_date` did not keep rows from `ON o.id = e.ref
   are joined with a count of the rows that ask. Joining its input with that count would have indexed the whole input on one shard.
 - `TimeGuards` repeats a condition on the time below the joins whose keys can fail.
 
-**Left.** A guard that changes every second is [given up](bug-views-of-the-time-refused.md), as following it would look at every row each second.
-So is a fifth guard in one `SELECT` that is itself a subquery's value, and one whose outer rows take over 200 operators to write out.
-
 **Wrong guess.** We took a guard's second reading of the outer rows to be cheap. Those hold the earlier subqueries, so 14 in one `WHERE` made a view too large to
 load. Hence those bounds, and a view that is too large only with its guards is bound without them.
 
@@ -36,3 +33,31 @@ load. Hence those bounds, and a view that is too large only with its guards is b
 
 **Cost.** A correlated subquery that can fail, if only by overflow, stores its input by key and the distinct outer values. An uncorrelated one stores a count of
 the outer rows. A view with such a key and a condition on the time joins the clock. All these are built again on upgrade.
+
+## Joins in a subquery, IN, LATERAL, grandparents and ages
+**How it showed.** Of 400 drawn views over tables with one bad row each, 120 failed where PostgreSQL answered under each of four plans. Now 35 do.
+The guard of `FROM a, b WHERE a.k = (SELECT ... b.j)` also worked through the product of `a` and `b`.
+
+**Fix.**
+- `AskedRows` follows a subquery's equalities with the outer row down to its tables, and joins those with the outer values if something on the way can fail.
+  That holds for `LATERAL`, a correlated `IN`, and an `EXISTS` over groups too. PostgreSQL makes a join of any other `EXISTS`, and there its plan decides.
+- An uncorrelated `IN` searches a copy that cannot fail. Its count of NULLs is computed on demand, and has the failures.
+- A subquery that refers only to a grandparent is treated as correlated, with references that stand for themselves.
+- `Ages` restates `now() - at < x` in a guard as a cutoff, which a store can follow.
+- Where the outer rows are too large to read again, a guard reads them as they were before their last subqueries.
+- `JoinedPart` leaves out of a guard in a `WHERE` the tables that nothing has joined yet.
+
+**Tests.** `FailingRowsTest`, `JoinsOnKeysTest`, `ClockTest`.
+
+**Cost.** Those subqueries store their tables by key, and the outer values, if they can fail; a view with an age in a guard joins the clock. Such views are
+planned anew on upgrade. The drawn views have 11% more stores. A guard in the `SELECT` list of `FROM a, b` reads their product, even if a query further out joins them.
+
+## What is left
+- **No equality.** The joins and groups of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
+  Also the rest of such a subquery while no outer row asks at all. Narrowing it would index the whole table on one shard.
+- **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md).
+- **Many subqueries.** A fifth guard in one `SELECT` that is itself a subquery's value is dropped, and late guards do not see the conditions with subqueries just before them.
+- A `LATERAL` subquery after a comma join, and an uncorrelated subquery over tables that only an inequality joins.
+
+Carrying a failure as a value of its group, and raising it where that is read, would need no guards. It takes a new function, which a cluster at
+level 1 could not plan, so live views would stop loading there.

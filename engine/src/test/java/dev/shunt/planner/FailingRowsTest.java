@@ -48,6 +48,22 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     private static final String BAD_SUM = "(SELECT sum(ref::int) FROM events)";
 
     static final List<String> ANSWERING = List.of(
+            "SELECT (SELECT count(*) FROM events e, orders p WHERE p.id = e.ref::int AND e.id = o.customer) FROM orders o",
+            "SELECT (SELECT max(p.code) FROM events e LEFT JOIN orders p ON p.id = e.ref::int WHERE e.id = o.customer) FROM orders o",
+            "SELECT (SELECT count(*) FROM events e JOIN customers c ON c.id = e.id AND e.ref::int > 0 WHERE c.id = o.customer) FROM orders o",
+            "SELECT (SELECT count(*) FROM events e, jsonb_array_elements(payload) WHERE e.id = o.customer) FROM orders o",
+            "SELECT (SELECT n FROM (SELECT id, sum(ref::int) AS n FROM events GROUP BY id) e WHERE e.id = o.customer) FROM orders o",
+            "SELECT (SELECT count(*) FROM events e WHERE e.ref::int = o.id AND e.id = o.customer) FROM orders o",
+            "SELECT n FROM orders o, LATERAL (SELECT sum(ref::int) AS n FROM events WHERE id = o.customer) s",
+            "SELECT id FROM orders o WHERE customer IN (SELECT id FROM events WHERE id = o.customer AND ref::int > 0)",
+            "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM events WHERE id = o.customer HAVING sum(ref::int) > 0)",
+            "SELECT id FROM nothing WHERE id NOT IN (SELECT id FROM events WHERE ref::int > 0)",
+            "SELECT CASE WHEN id > 5 THEN id IN (SELECT ref::int FROM events) END FROM customers",
+            "SELECT (SELECT (SELECT sum(ref::int) FROM events WHERE id = c.id) FROM orders WHERE customer = c.id) FROM customers c",
+            "SELECT (SELECT CASE WHEN id > 9 THEN (SELECT sum(ref::int) FROM events WHERE id = c.id) END FROM orders) FROM customers c",
+            "SELECT (SELECT " + BAD_SUM + " FROM orders WHERE id = c.id) FROM customers c",
+            "SELECT CASE WHEN extract(epoch FROM opened - now()) > -60 THEN " + BAD_SUM + " END FROM events",
+            "SELECT (SELECT sum(ref::int) FROM events WHERE id = e.id) FROM events e WHERE INTERVAL '1 mon' < now() - opened AND id = 1",
             "SELECT id, CASE WHEN id > 5 THEN " + BAD_SUM + " END FROM customers",
             "SELECT COALESCE(id, " + BAD_SUM + "), id > 0 OR " + BAD_SUM + " > 0 AS a, id < 0 AND " + BAD_SUM
                     + " > 0 FROM customers",
@@ -101,6 +117,12 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                     + " = 'BE')");
 
     static final List<String> FAILING = List.of(
+            "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id = c.id) FROM customers c",
+            "SELECT id FROM customers c WHERE id IN (SELECT id FROM events WHERE id = c.id AND ref::int > 0)",
+            "SELECT id FROM customers WHERE id NOT IN (SELECT id FROM events WHERE id < 3 OR ref::int > 0)",
+            "SELECT id IN (SELECT id + 2147483646 FROM events) FROM orders",
+            "SELECT (SELECT (SELECT sum(ref::int) FROM events WHERE id = c.id) FROM orders) FROM customers c",
+            "SELECT CASE WHEN now() - opened > INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events",
             "SELECT id, " + BAD_SUM + " FROM customers",
             "SELECT " + BAD_SUM,
             "SELECT c.id, " + BAD_SUM + " FROM customers c, orders",
@@ -204,9 +226,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: the last subqueries of a long chain are not guarded",
-            withExceptions = SqlException.class)
     void theLastOfManySubqueriesFailsNothing() throws SQLException {
         String others = IntStream.range(0, 7)
                 .mapToObj("(SELECT sum(code::int + %d) FROM orders WHERE customer = o.customer) > 0 AND "::formatted)
@@ -216,12 +235,41 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: a condition that changes every second does not guard a subquery",
-            withExceptions = SqlException.class)
     void anAgeGuardsASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT id, CASE WHEN now() - opened < INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: a condition that changes every second, and is no bound on an age, does not guard a subquery",
+            withExceptions = SqlException.class)
+    void aFormulaOfTheTimeGuardsASubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: only an equality keeps a subquery's joins from rows that no outer row asks for",
+            withExceptions = SqlException.class)
+    void anInequalityGuardsTheJoinsOfASubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer) FROM orders o");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "S10: of many subqueries that guard each other, the last are not kept from rows that the others decide",
+            withExceptions = SqlException.class)
+    void theLastOfManyBranchesFailsNothing() throws SQLException {
+        String others = IntStream.range(0, 7)
+                .mapToObj(
+                        " WHEN (SELECT sum(code::int + %d) FROM orders WHERE customer = o.customer) = 7 THEN 0"
+                                ::formatted)
+                .collect(Collectors.joining());
+        rowsThatAreLeftOutFailNothing("SELECT CASE" + others + " ELSE " + BAD_SUM + " END FROM orders o");
     }
 
     @Test

@@ -2,6 +2,8 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.Source;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.testing.Postgres;
 import java.sql.Connection;
@@ -40,6 +42,10 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
             "SELECT p.id, d.name FROM parcels p CROSS JOIN routes r LEFT JOIN depots d ON d.id = r.code::int WHERE r.id = p.code::int",
             "SELECT p.id FROM parcels p, routes r WHERE r.id = p.code::int AND EXISTS (SELECT 1 FROM depots d WHERE d.id = r.code::int)",
             "SELECT p.id FROM parcels p, routes r WHERE r.id = (SELECT d.id FROM depots d WHERE d.name = p.code)",
+            "SELECT p.id FROM parcels p, routes r WHERE (SELECT sum(d.name::int) FROM depots d WHERE d.id = r.depot) > 0 AND r.id = (SELECT max(id) FROM depots d WHERE d.id = p.route)",
+            "SELECT p.id, n FROM parcels p, routes r, LATERAL (SELECT sum(name::int) AS n FROM depots d WHERE d.id = r.depot) s, depots e WHERE e.id = p.route AND e.id = r.id",
+            "SELECT (SELECT (SELECT sum(name::int) FROM depots WHERE id = p.id) FROM routes r WHERE r.id = p.route) FROM parcels p",
+            "SELECT (SELECT (SELECT count(*) FROM depots d JOIN routes s ON s.id = d.name::int WHERE d.id = r.depot) FROM routes r WHERE r.id = p.route) FROM parcels p",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag WHERE r.id = p.route",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
 
@@ -47,6 +53,19 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
     void norWhereTheTimeTestsALeftJoin() throws SQLException {
         noProductIsStoredOrWorkedThrough(
                 "SELECT p.id, d.name FROM parcels p LEFT JOIN routes r ON r.id = p.route JOIN depots d ON d.id = coalesce(r.depot, 1) WHERE coalesce(extract(epoch FROM now()) - r.firm > 0, true)");
+    }
+
+    /** The pairs would be counted in memory, which touches no entry. */
+    @Test
+    void norForTheValuesThatASubqueryIsAskedFor() {
+        String query = "SELECT p.id FROM parcels p, routes r WHERE r.id = (SELECT max(name::int) FROM depots WHERE id = p.route)";
+        var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
+
+        Plan plan = new Planner().plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1);
+
+        assertThat(plan.next().dataflow().stores())
+                .flatMap(store -> store instanceof Store.Derived derived ? derived.inputs() : List.of())
+                .noneMatch(input -> input.flow().source() instanceof Source.Joined join && join.keyWidth() == 0);
     }
 
     @ParameterizedTest

@@ -96,7 +96,7 @@ public final class Pipeline {
             (hasSubquery(conjunct) ? nested : plain).add(conjunct);
         }
         rows.keepEarly(resolve(plain));
-        nested.forEach(conjunct -> keepIf(conjunct, true));
+        rows.whileJoining(() -> nested.forEach(conjunct -> keepIf(conjunct, true)));
     }
 
     /** From here on, only the keys and the block's aggregates can be used. Several sets are grouped apart, and put together. */

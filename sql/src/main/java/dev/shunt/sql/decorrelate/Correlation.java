@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +29,9 @@ record Correlation(
     /** A guard reads the enclosing rows again, with their own subqueries. Unbounded, each would double the plan. */
     private static final int MOST_REPEATED_OPERATORS = 200;
 
+    /** Beyond that, a guard reads the rows as they were before their last subqueries. Any number of guards may. */
+    private static final int MOST_EARLIER_OPERATORS = 30;
+
     static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
@@ -36,14 +40,54 @@ record Correlation(
         return new Correlation(references, values, enclosing.enoughFor(values), enclosing.guardsSubqueries(), false);
     }
 
+    /** For a subquery that refers only to queries further out. Its references stand for themselves, and those lift them later. */
+    static Correlation ofFurtherOut(Relation subquery, RelationBuilder enclosing) {
+        List<Parameter> references = Relations.parameters(subquery).stream()
+                .filter(parameter -> parameter.index() < 0)
+                .toList();
+        return new Correlation(
+                references,
+                List.copyOf(references),
+                enclosing.enoughFor(List.of()),
+                enclosing.guardsSubqueries(),
+                false);
+    }
+
     /** For a value that only the enclosing rows which pass a condition use. */
     Correlation ofValue(Expression needed, RelationBuilder rows) {
         Relation asking = rows.enoughFor(Lists.concatenate(values, List.of(needed)));
-        if (roomAfter(asking, MOST_REPEATED_OPERATORS) < 0) {
-            return this;
+        if (roomAfter(asking, MOST_REPEATED_OPERATORS) >= 0) {
+            return askedBy(asking, List.of(needed), rows.awaitsJoins());
         }
-        return new Correlation(
-                references, values, Relations.filter(asking, List.of(needed)), guardsSubqueries, guardsSubqueries);
+        for (Relation earlier : rows.earlier()) {
+            Predicate<Expression> isThere = value -> Expressions.columns(value).length() <= Relations.width(earlier)
+                    && !Relations.canFailOver(earlier, value);
+            if (roomAfter(earlier, MOST_EARLIER_OPERATORS) >= 0
+                    && values.stream().allMatch(isThere)) {
+                return askedBy(
+                        earlier,
+                        Expressions.conjuncts(needed).stream().filter(isThere).toList(),
+                        true);
+            }
+        }
+        return this;
+    }
+
+    private Correlation askedBy(Relation rows, List<Expression> conditions, boolean awaitsJoins) {
+        Relation asking = Relations.filter(rows, conditions);
+        if (guardsSubqueries) {
+            asking = Ages.asCutoffs(awaitsJoins ? JoinedPart.of(asking, values) : asking);
+        }
+        return new Correlation(references, values, asking, guardsSubqueries, guardsSubqueries);
+    }
+
+    /** Each combination of these formulas over the references, once. One that fails does so where it is written. */
+    Relation distinct(List<Expression> formulas) {
+        List<Expression> keys = formulas.stream()
+                .map(formula -> replace(formula, values))
+                .map(key -> Relations.canFailOver(enclosing, key) ? Expressions.unlessItFails(key) : key)
+                .toList();
+        return new Relation.Aggregate(enclosing, keys, List.of());
     }
 
     /** Negative if the relation, written out, has more operators than there is room for. */

@@ -131,7 +131,11 @@ final class Lifter {
                 concatenate(left.columns(), shift(Relations.columns(join.right()), width(left.rows())));
         Expression condition = Expressions.substitute(join.condition(), columns);
         boolean rightVaries = join.kind() == JoinKind.FULL || correlation.isUsedBy(join.right());
-        if (rightVaries || correlation.isUsedBy(condition)) {
+        boolean asksTooSoon = correlation.guardsFailures()
+                && join.isOnDemand()
+                && hasKey(left.conditions())
+                && Relations.canFail(join.right());
+        if (rightVaries || correlation.isUsedBy(condition) || asksTooSoon) {
             return joinWithinDomain(join, withDomain(left), rightVaries);
         }
         var joined = new Relation.Join(join.kind(), left.rows(), join.right(), condition);

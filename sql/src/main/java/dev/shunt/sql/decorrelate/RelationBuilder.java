@@ -10,6 +10,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,9 @@ public final class RelationBuilder {
 
     /** The same rows as {@link #current}, before the latest columns were added. */
     private Relation narrow;
+
+    private final List<Relation> earlier = new ArrayList<>();
+    private boolean awaitsJoins;
 
     /** @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view */
     public RelationBuilder(Relation start, boolean guardsSubqueries) {
@@ -91,6 +95,23 @@ public final class RelationBuilder {
     void replace(Relation relation) {
         current = relation;
         narrow = relation;
+        earlier.add(relation);
+    }
+
+    /** What the rows have been, the latest first. Each has at least the rows there are now, and their first columns. */
+    List<Relation> earlier() {
+        return earlier.reversed();
+    }
+
+    /** Runs the binding of conditions that may be all that joins some of the tables. */
+    public void whileJoining(Runnable binding) {
+        awaitsJoins = true;
+        binding.run();
+        awaitsJoins = false;
+    }
+
+    boolean awaitsJoins() {
+        return awaitsJoins;
     }
 
     /** These rows for a second reader. Leaving out the added columns keeps the plan from doubling with each one. */

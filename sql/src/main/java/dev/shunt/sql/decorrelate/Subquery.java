@@ -10,6 +10,7 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,8 @@ public final class Subquery {
         this.query = query;
         this.meanings = meanings;
         // It is tested for every row here, and still fails where it is written.
-        this.needed = Relations.canFailOver(enclosing.relation(), needed) ? Expressions.unlessItFails(needed) : needed;
+        Expression guard = Ages.asCutoffs(needed);
+        this.needed = Relations.canFailOver(enclosing.relation(), guard) ? Expressions.unlessItFails(guard) : guard;
     }
 
     public Expression scalar() {
@@ -60,34 +62,96 @@ public final class Subquery {
     }
 
     public Expression any(Expression test) {
-        Expression matched = extremeMatches(test).orElseGet(() -> exists(new Relation.Filter(query, test)));
+        Expression matched = extremeMatches(test).orElseGet(() -> exists(new Relation.Filter(searched(test), test)));
         return Expressions.or(List.of(matched, Expressions.and(List.of(undecided(test), UNKNOWN_TRUTH))));
     }
 
     /** Keeps the rows for which EXISTS has the wanted value. */
     public void keepExists(boolean wanted) {
-        keepExists(query, wanted);
+        keepExists(isPlain(query) ? query : asked(), wanted);
     }
 
     /** Keeps the rows for which ANY has the wanted value, and is not NULL. */
     public void keepAny(Expression test, boolean wanted) {
-        extremeMatches(test)
-                .ifPresentOrElse(
-                        matched -> enclosing.keep(List.of(wanted ? matched : Expressions.not(matched))),
-                        () -> keepExists(new Relation.Filter(query, test), wanted));
+        Optional<Expression> matched = extremeMatches(test);
+        if (matched.isPresent()) {
+            enclosing.keep(List.of(wanted ? matched.get() : Expressions.not(matched.get())));
+        } else if (!wanted && failsApart(test)) {
+            // First, as the rows that have a match ask for the subquery too.
+            enclosing.keep(List.of(Expressions.not(undecided(test))));
+            keepExists(new Relation.Filter(searched(test), test), false);
+            return;
+        } else {
+            keepExists(new Relation.Filter(asked(), test), wanted);
+        }
         if (!wanted) {
             enclosing.keep(List.of(Expressions.not(undecided(test))));
         }
     }
 
+    /** PostgreSQL makes a join of such an EXISTS, and then its plan decides on which rows it fails. */
+    private static boolean isPlain(Relation query) {
+        return switch (query) {
+            case Relation.Project project -> isPlain(project.input());
+            case Relation.Filter filter -> isPlain(filter.input());
+            case Relation.Sort sort -> sort.offset() == 0 && isPlain(sort.input());
+            case Relation other -> other instanceof Relation.Scan || other instanceof Relation.Join;
+        };
+    }
+
+    /** The query, for a join with the enclosing rows. */
+    private Relation asked() {
+        if (!enclosing.guardsSubqueries() || !Relations.canFail(query)) {
+            return query;
+        }
+        Correlation correlation = Correlation.of(query, meanings, enclosing).ofValue(needed, enclosing);
+        return correlation.guardsFailures() ? AskedRows.of(query, correlation) : query;
+    }
+
+    /** Whether {@link #undecided} computes all of the query once a row asks, and so has all its failures. */
+    private boolean failsApart(Expression test) {
+        return enclosing.guardsSubqueries()
+                && test instanceof Call call
+                && call.function().comparison()
+                && Relations.canFail(query)
+                && Relations.parameters(query).stream().allMatch(parameter -> parameter.index() >= 0);
+    }
+
+    /** The rows in which ANY looks for a match. They are indexed whether or not a row asks, so they must not fail. */
+    private Relation searched(Expression test) {
+        return failsApart(test) ? query.rewrite(Subquery::withoutFailure) : query;
+    }
+
+    /** Equalities stay such, as they may be the keys of a join. */
+    private static Expression withoutFailure(Expression expression) {
+        if (!(expression instanceof Call call) || !Facts.canFail(call)) {
+            return expression;
+        }
+        return call.function() == Function.AND || call.function() == Function.EQUAL
+                ? new Call(
+                        call.function(),
+                        call.arguments().stream().map(Subquery::withoutFailure).toList(),
+                        call.type())
+                : Expressions.unlessItFails(call);
+    }
+
     /** An INNER or LEFT join with a LATERAL subquery. The condition sees the enclosing columns, then the subquery's. */
     public void joinLaterally(JoinKind kind, Expression condition) {
         var lifter = new Lifter(Correlation.of(query, meanings, enclosing));
-        Lifted lifted = lifter.materialized(lifter.lift(query));
+        Lifted lifted = lifter.materialized(lifter.lift(hasProduct(enclosing.relation()) ? query : asked()));
         int width = enclosing.width();
         Expression both = Expressions.and(List.of(overEnclosingRow(lifted.conditionAfter(width)), condition));
         var joined = new Relation.Join(kind, enclosing.relation(), lifted.rows(), both);
         enclosing.replace(Relations.firstColumns(joined, width + Relations.width(query)));
+    }
+
+    /** The WHERE that joins its tables may need one that comes later, and the outer values would be those of a product. */
+    private static boolean hasProduct(Relation rows) {
+        return (rows instanceof Relation.Join join
+                        && join.condition().equals(Expression.TRUE)
+                        && join.kind() == JoinKind.INNER)
+                || (!(rows instanceof Relation.Aggregate)
+                        && rows.inputs().stream().anyMatch(Subquery::hasProduct));
     }
 
     private void keepExists(Relation relation, boolean wanted) {
@@ -167,15 +231,20 @@ public final class Subquery {
         var aggregate = new Relation.Aggregate(relation, List.of(), List.of(calls));
         Correlation correlation = Correlation.of(aggregate, meanings, enclosing);
         int width = enclosing.width();
+        boolean onDemand = enclosing.guardsSubqueries() && Relations.canFail(aggregate);
+        if (correlation.references().isEmpty() && onDemand) {
+            correlation = Correlation.ofFurtherOut(aggregate, enclosing);
+        }
         if (correlation.references().isEmpty()) {
-            boolean onDemand = enclosing.guardsSubqueries()
-                    && Relations.canFail(aggregate)
-                    && Relations.parameters(aggregate).stream().allMatch(parameter -> parameter.index() >= 0);
             enclosing.addColumns(
                     onDemand ? JoinKind.LEFT : JoinKind.INNER, aggregate, onDemand ? needed : Expression.TRUE);
             return Relations.shift(Relations.columns(aggregate), width);
         }
-        Lifted groups = new Lifter(correlation.ofValue(needed, enclosing)).groups(aggregate);
+        Correlation asking = correlation.ofValue(needed, enclosing);
+        if (onDemand && asking.guardsFailures()) {
+            aggregate = (Relation.Aggregate) AskedRows.besideLifter(aggregate, asking);
+        }
+        Lifted groups = new Lifter(asking).groups(aggregate);
         List<Expression> conditions = Expressions.conjuncts(groups.conditionAfter(width));
         enclosing.addColumns(
                 JoinKind.LEFT,
