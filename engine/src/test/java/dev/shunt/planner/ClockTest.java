@@ -83,6 +83,17 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
         }
     }
 
+    /** The guard, which is stored, must let by just the rows that the age does when it is read. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"now() - at BETWEEN INTERVAL '0 s' AND INTERVAL '14 s'", "extract(epoch FROM at - now()) > -1.5"
+            })
+    void anAgeThatGuardsASubqueryFollowsTheClock(String age) throws SQLException {
+        followsTheClockAndASecondCostsLittle(
+                "SELECT id, CASE WHEN %s THEN (SELECT sum(kind + 1) FROM events WHERE id = e.id) END FROM events e"
+                        .formatted(age));
+    }
+
     /** Each query comes twice, the second time with other intervals, so that both new and patched state is built. */
     @Test
     void theClockMovesWhileViewsAreEdited() throws SQLException {

@@ -225,6 +225,21 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
         assertThat(new Planner().read(graph(query)).views()).hasSize(1);
     }
 
+    /** Each doubles the view, which only just fits. */
+    @Test
+    void tenLateralSubqueriesStillLoad() {
+        String joins = IntStream.range(0, 10)
+                .mapToObj(
+                        " LEFT JOIN LATERAL (SELECT sum(id + %1$d) FROM orders WHERE customer = c.id) s%1$d ON true"
+                                ::formatted)
+                .collect(Collectors.joining());
+
+        assertThat(new Planner()
+                        .read(graph("SELECT c.id FROM customers c" + joins))
+                        .views())
+                .hasSize(1);
+    }
+
     @Test
     void theLastOfManySubqueriesFailsNothing() throws SQLException {
         String others = IntStream.range(0, 7)

@@ -2,9 +2,9 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.dataflow.Store;
-import dev.shunt.dataflow.Source;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
 import dev.shunt.testing.Postgres;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,7 +58,8 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
     /** The pairs would be counted in memory, which touches no entry. */
     @Test
     void norForTheValuesThatASubqueryIsAskedFor() {
-        String query = "SELECT p.id FROM parcels p, routes r WHERE r.id = (SELECT max(name::int) FROM depots WHERE id = p.route)";
+        String query =
+                "SELECT p.id FROM parcels p, routes r WHERE r.id = (SELECT max(name::int) FROM depots WHERE id = p.route)";
         var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
 
         Plan plan = new Planner().plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1);

@@ -185,7 +185,9 @@ final class JoinBinder {
         if (expanded.isPresent()) {
             return Relations.filter(expanded.get(), List.of(condition));
         }
-        var rows = environment.binding().buildOn(LateralInputs.marked(first));
+        // Without guards a view must be no larger than it ever was, or one that is live could pass the limit.
+        boolean guarded = environment.binding().subqueries() == Subqueries.GUARDED;
+        var rows = environment.binding().buildOn(guarded ? LateralInputs.marked(first) : first);
         new Subquery(rows, second, lateral).joinLaterally(kind(), condition);
         return rows.relation();
     }
