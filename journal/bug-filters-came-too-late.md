@@ -46,6 +46,7 @@ The guard of `FROM a, b WHERE a.k = (SELECT ... b.j)` also worked through the pr
 - `Ages` restates `now() - at < x` in a guard as a cutoff, which a store can follow.
 - Where the outer rows are too large to read again, a guard reads them as they were before their last subqueries.
 - `JoinedPart` leaves out of a guard in a `WHERE` the tables that nothing has joined yet.
+- Ten `LATERAL` subqueries, which `40f579d` took, had become too large by their marks alone. Those now go with the guards, and a query too gives its guards up before it is refused.
 
 **Tests.** `FailingRowsTest`, `JoinsOnKeysTest`, `ClockTest`.
 

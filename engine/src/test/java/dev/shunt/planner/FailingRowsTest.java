@@ -1,12 +1,15 @@
 package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -238,6 +241,12 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                         .read(graph("SELECT c.id FROM customers c" + joins))
                         .views())
                 .hasSize(1);
+        Catalog tables = new Planner()
+                .plan(GraphVersion.EMPTY, graph("SELECT 1"), PlannerRig.USUAL, 1)
+                .next()
+                .catalog();
+        assertThatNoException()
+                .isThrownBy(() -> StatementBinder.bind("SELECT c.id FROM customers c" + joins, tables, List.of()));
     }
 
     @Test

@@ -9,11 +9,13 @@ import dev.shunt.sql.parse.StatementParser;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Statement;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Binds one SELECT, INSERT, UPDATE or DELETE. Errors are {@link LocatedException}s. */
 public final class StatementBinder {
@@ -39,13 +41,27 @@ public final class StatementBinder {
             String sql, Schema schema, Zone zone, List<Type> declared, Binding.Execution execution) {
         try {
             Statement statement = StatementParser.parse(sql);
-            BoundStatement bound = bind(statement, Binding.ofStatement(schema, zone, declared, execution));
+            BoundStatement bound =
+                    withinLimits(statement, () -> Binding.ofStatement(schema, zone, declared, execution));
             // A parameter may have been met before the use that gave it a type.
             return bound.parameterTypes().equals(declared)
                     ? bound
-                    : bind(statement, Binding.ofStatement(schema, zone, bound.parameterTypes(), execution));
+                    : withinLimits(
+                            statement, () -> Binding.ofStatement(schema, zone, bound.parameterTypes(), execution));
         } catch (SourceError error) {
             throw new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
+        }
+    }
+
+    /** Guards on subqueries make a statement larger, and must not be why it is refused. */
+    private static BoundStatement withinLimits(Statement statement, Supplier<Binding> binding) {
+        try {
+            return bind(statement, binding.get());
+        } catch (SourceError error) {
+            if (error.state() != SqlState.LIMIT_EXCEEDED) {
+                throw error;
+            }
+            return bind(statement, binding.get().unguarded());
         }
     }
 

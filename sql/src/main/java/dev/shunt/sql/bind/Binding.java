@@ -69,6 +69,11 @@ public final class Binding {
         subqueries = way;
     }
 
+    public Binding unguarded() {
+        subqueries = Subqueries.UNGUARDED;
+        return this;
+    }
+
     Subqueries subqueries() {
         return subqueries;
     }
