@@ -59,6 +59,9 @@ record Correlation(
         if (roomAfter(asking, MOST_REPEATED_OPERATORS) >= 0) {
             return askedBy(asking, List.of(needed), rows.awaitsJoins());
         }
+        if (!guardsSubqueries) {
+            return this;
+        }
         for (Relation earlier : rows.earlier()) {
             Predicate<Expression> isThere = value -> Expressions.columns(value).length() <= Relations.width(earlier)
                     && !Relations.canFailOver(earlier, value);
