@@ -14,3 +14,6 @@ two sets of voters. `ClusterShape.voterCount` is three where five cannot be plac
 **What the fix broke.** An earlier release could found `a,a,a,b,c` with the nodes of `a` alone. If the other two first started with this one, they were a majority of *its* first voters, and founded a
 second cluster. Where the two releases differ, founding now takes all three first voters, and a late founder of an earlier release's cluster starts as an empty node.
 Test: `FoundingDiscoveryTest.twoLateFoundersOfFive…`.
+
+**A bug in the fix.** A coordinator that woke from a pause, already deposed, saw a voter that had joined meanwhile, and threw when it asked for that node's host
+(seed 700400 of the storm with long loads). It now moves no voter while it does not know them all. `VoterKeeperTest` has the case.

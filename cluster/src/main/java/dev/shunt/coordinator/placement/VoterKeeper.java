@@ -93,6 +93,10 @@ public final class VoterKeeper {
      */
     static Optional<SortedSet<NodeId>> stepTowards(
             ClusterShape shape, SortedSet<NodeId> voters, Set<NodeId> wanted, NodeId leader, Set<NodeId> caughtUp) {
+        // A coordinator that has been deposed may hear of its successor's voters before it hears of the members.
+        if (voters.last().compareTo(shape.nextNumber()) >= 0) {
+            return Optional.empty();
+        }
         List<NodeId> coming = wanted.stream().filter(not(voters::contains)).toList();
         List<NodeId> going = voters.stream()
                 .filter(not(wanted::contains))

@@ -71,6 +71,7 @@ class VoterKeeperTest {
             one of two stays for its successor   | aaa     | 01     | ''   | 02     | 012 02
             no host has most on the way          | aabbcbb | 01234  | 23   | 01456  | 0134 01345 0145 01456
             not without a majority of the next   | aaaa    | 012    | 1    | 01     | ''
+            nor if a voter is unknown            | abcd    | 01234  | 4    | 012    | ''
             """)
     void movesOneVoterAtATime(String name, String hosts, String voters, String down, String wanted, String steps) {
         var taken = new ArrayList<SortedSet<NodeId>>();
