@@ -16,6 +16,13 @@ After an epoch that took too long, the next eight grow by a tenth at most.
 
 **Cost.** A cluster that is offered more than it can take ingests less while saving a checkpoint takes longer than an epoch. No format changes.
 
+**Leaders never moved back if a save took over 3 s at the full rate.** The hold ran out before the checkpoint was recorded, so the debt never came near 1 s.
+After such a checkpoint a move may now owe as much as a failure. `leadersMoveBackThoughASaveTakesLongerThanWritersAreHeld` fails without that. In the simulation such a
+move showed writes after up to 5.9 s. With saves of 6 s, or 4.5 s and 40 writers, leaders stay until the writers ease off, as a move would owe too much.
+
+**Open.** With 40 writers that offer more than the shards take, single writes waited 12 to 18 s, with these holds and without. `WriteIntake` turns a write away
+after 2 s, and when it is sent again it goes to the back of the queue. `manyWritersTakeTurns` is expected to fail.
+
 ## A clogged link was noticed late (P49)
 **How it showed.** In the scenario `slow`, a follower whose link was capped at 500 kbit was called slow only after 9 s, and reads lacked a write for 11.2 s.
 

@@ -12,6 +12,10 @@ steady loads would keep it out for ever. If a load commits between a rebuild's a
 
 A large load that commits after a migration has begun still delays its end, as no estimate can foresee it.
 
+On a machine that is short of processors, the change of A4 and A5 is refused when its turn comes, though on an idle one it takes 0.5 s. Its window must hold a failover and
+both ways, each with the wait for one epoch, and all but the failover counts six times on a new cluster. That passes 15 s once an epoch takes 0.35 s. The epochs are
+the last without a load, so they may be from before it. They are kept, as writers beside a load are slowed, and would understate the traffic after it.
+
 **Tests.** `CostlyLoadTest`, and `LedgerTest.aRebuildThatALargeLoadHasOvertakenDoesNotBegin`.
 
 **Cost.** The build no longer runs beside the load, so it ends later by its own length. A large load may wait for a migration's estimate. In `waiting_for`

@@ -25,6 +25,10 @@ A restart loses the migration's work and costs a replay. It may pass its limits,
 be read while it is built again. If heavy writes keep coming faster than it can be built, it does not end until they pause.
 Several groups that are set aside take a migration each.
 
+**A hold that edited nothing was still rolled back,** with "apply it again". `apply --hold` of the live graph, while a view is set aside, holds that view's rebuild.
+Like the cluster's own rebuilds it could not be requeued. Now it is, and it ends as done once the view is back, having nothing left to do.
+`RestartsTest.aHoldThatEditsNothingIsDoneOnceTheViewIsBack` fails without that, and the storm of long loads has holds beside heavy writes.
+
 ## A3 again, and a migration that starved in the queue
 **How it showed.** Items (u) and (w) of the [promise check](promise-audit.md). A rebuild began 52 s after its view was set aside, and an `apply` was queued for 199 s.
 An edit of a self-join was refused for a hot key that nobody wrote to.

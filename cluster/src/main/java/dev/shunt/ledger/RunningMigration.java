@@ -42,9 +42,11 @@ public record RunningMigration(
         return phase() == Phase.FILLING && !progress.finished() && standstill.isEmpty();
     }
 
-    /** One that edits nothing only builds live views again, which the cluster begins anew by itself. */
+    /** One that edits nothing only builds live views again, which the cluster begins anew by itself, unless a person holds it. */
     public boolean canBeRequeued() {
-        return isInTransition() && !isUndoing() && !migration.edits().isEmpty();
+        return isInTransition()
+                && !isUndoing()
+                && (migration.hold() || !migration.edits().isEmpty());
     }
 
     /** The live stores that have missed writes on its account. */

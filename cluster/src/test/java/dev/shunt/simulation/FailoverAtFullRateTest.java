@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writers offer more than the shards can take, and saving is slow. So all that may be owed at a failover is owed. */
 class FailoverAtFullRateTest {
@@ -38,6 +39,7 @@ class FailoverAtFullRateTest {
     private final Client.Reading basis;
     private final NodeId coordinator;
     private final NodeId victim;
+    private int overdueWrites;
 
     FailoverAtFullRateTest() {
         await(cluster.operator.setUp(Definition.PLAIN.toggle(Feature.NOTES), cluster.rows));
@@ -85,12 +87,49 @@ class FailoverAtFullRateTest {
                 .isLessThan(2 * ROWS_A_SECOND);
     }
 
+    @Test
+    void leadersMoveBackThoughASaveTakesLongerThanWritersAreHeld() {
+        cluster.crash(victim);
+        world.runFor(ofSeconds(10));
+        saturate(ofMillis(3_500));
+        world.runFor(ofSeconds(15));
+
+        cluster.revive(victim);
+        world.runUntil(
+                "its leaders",
+                PATIENCE,
+                () -> cluster.state().generation().leaders().contains(victim));
+        world.runFor(ofSeconds(15));
+
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** In turn, none would wait for much over six seconds. Who is passed over depends on how the retries fall into step. */
+    @Test
+    @ExpectedToFail("P10: a write that has waited for 2 s is sent again, and goes to the back of the queue")
+    void manyWritersTakeTurns() {
+        assertThat(IntStream.of(52, 54, 55, 56, 58, 60)
+                        .map(writers -> new FailoverAtFullRateTest().overdueAmong(writers)))
+                .containsOnly(0);
+    }
+
+    private int overdueAmong(int writers) {
+        saturate(ofMillis(200));
+        IntStream.range(1, writers).forEach(writer -> write(writer * ROWS_A_WRITE));
+        world.runFor(ofMinutes(1));
+        return overdueWrites;
+    }
+
     private void saturate() {
+        saturate(SAVING);
+    }
+
+    private void saturate(Duration saving) {
         cluster.network.chargeFor(request -> switch (request) {
             case ToWorker.RunEpoch epoch ->
                 ofSeconds(epoch.writes().stream().mapToLong(Portion::rows).sum())
                         .dividedBy(ROWS_A_SECOND / 2);
-            case ToWorker.AwaitCheckpoint _ -> SAVING;
+            case ToWorker.AwaitCheckpoint _ -> saving;
             default -> Duration.ZERO;
         });
         write(0);
@@ -101,10 +140,9 @@ class FailoverAtFullRateTest {
                 .mapToObj(id -> new Put(
                         "notes", id % 200, List.of(id % 5), basis.publication().version()))
                 .toList();
-        var _ = cluster.member(coordinator)
-                .client()
-                .write(basis, puts)
-                .whenComplete((_, _) -> write(first + ROWS_A_WRITE));
+        var answer = cluster.member(coordinator).client().write(basis, puts);
+        world.after(Rehearsal.FRESHNESS, () -> overdueWrites += answer.isDone() ? 0 : 1);
+        var _ = answer.whenComplete((_, _) -> write(first + ROWS_A_WRITE));
     }
 
     private <T> T await(CompletableFuture<T> future) {

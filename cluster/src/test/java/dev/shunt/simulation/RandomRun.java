@@ -83,11 +83,7 @@ final class RandomRun {
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
         var run = new RandomRun(
-                world,
-                seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup,
-                seed % 2 == 0,
-                seed % 3 == 0 && !heavy,
-                true);
+                world, seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup, seed % 2 == 0, seed % 3 == 0, true);
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
         run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch

@@ -71,6 +71,24 @@ class RestartsTest implements Observer {
         settle();
     }
 
+    /** All that it would build is the view that is set aside, which the cluster must not leave waiting for a promotion. */
+    @Test
+    void aHoldThatEditsNothingIsDoneOnceTheViewIsBack() {
+        start(Change.METADATA);
+        overwhelmLive("by_customer");
+        world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        MigrationReport hold = rehearsal
+                .await(cluster.operator.begin(cluster.audits.migrations().live(), options))
+                .orElseThrow();
+        assertThat(journal().running(hold.id())).isPresent();
+
+        world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
+
+        assertThat(rehearsal.await(cluster.operator.follow(hold)).phase()).isEqualTo(Phase.DONE);
+        settle();
+    }
+
     /** The version stays the same, so every gateway must notice that the hold has other stores. */
     @Test
     void aHoldOutlastsAWriteThatIsTooMuchForItAlone() {
