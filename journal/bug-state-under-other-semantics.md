@@ -49,7 +49,9 @@ The replacement was tried once, and only the coordinator's memory said that it w
 
 **Fix.**
 - `OutdatedViews` proves a view's rows right if it has the normal form that this release gives its text, with or without the guards against
-  failures. Such a view stays live, its migration goes on, and other edits leave it alone (`SettledViews`). One that gains a check of JSON has no such proof.
+  failures. Such a view stays live, its migration goes on, and other edits leave it alone (`SettledViews`). One that gains a check of JSON, or uses the time and gains any, has no such proof,
+  nor have its readers (`UncheckedViews`): 40f579d took those failures for NULL. At first only JSON counted, and a reader kept its input from being stopped.
+  So `LEFT JOIN ... ON id = code::int AND due + grace < current_date` went on hiding a bad code, for as long as any hold lasted.
 - A view without the proof that reads right stores wrongly, as `GROUP BY x, ROLLUP (y)` over one column did, now loses those that only it needs. It was served.
 - `Replanning` replaces the rest, tries until that is done, and looks again when a migration of the old release ends. Until then the ledger has
   `Semantics.inheritsPlans`, so the next coordinator goes on.
@@ -60,4 +62,5 @@ Of larkspur, parcels and bramble as 40f579d first plans them, nothing is set asi
 **Tests.** `OutdatedViewsTest`, on versions that 40f579d planned, and `SemanticsTest`.
 
 **Costs.** A component of `Semantics` at level 2. A coordinator that finds a view in another form plans the graph a second time before its first generation.
+A right view that uses the time and gains a check is built again too.
 Until it is replaced, which waits for any hold, a right view can still fail on rows that nothing uses, as it did before.

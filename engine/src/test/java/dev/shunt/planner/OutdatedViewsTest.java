@@ -39,6 +39,21 @@ class OutdatedViewsTest {
     }
 
     @Test
+    void soIsOneWhoseFailuresBesideTheTimeWereNotChecked() throws IOException {
+        old = version("40f579d-unchecked");
+
+        assertThat(stopped()).contains("overdue", "overdue_names").doesNotContain("rated", "rated_late");
+        assertThat(outdatedIn(old).views()).contains("rated");
+    }
+
+    @Test
+    void soIsTheReaderOfOneWhoseFailuresWereNotChecked() throws IOException {
+        old = version("40f579d-unchecked");
+
+        assertThat(stopped()).contains("kinds", "by_kind");
+    }
+
+    @Test
     @ExpectedToFail(
             value =
                     "K4: a view with no store of its own cannot be stopped, and is read as it was planned until it is replaced",

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * What was planned under other semantics in a way that it would not be now. It is found by planning the
@@ -21,9 +20,9 @@ import java.util.stream.Stream;
  *
  * <p>Such a view may stay in use until it is replaced if its rows are proved right: it has the normal form that this release
  * gives its text, with or without the guards against failures. Its checks may differ, as those decide only whether it fails on
- * rows that SQL leaves open.
+ * rows that SQL leaves open, unless it is one of the {@link UncheckedViews}.
  *
- * @param doubtful those of the views that lack this proof
+ * @param doubtful the views that lack this proof
  * @param stores theirs, which must not be used any more
  */
 public record OutdatedViews(List<String> views, List<String> doubtful, Set<StoreId> stores) {
@@ -44,8 +43,10 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
             unguarded(version, firstFreeNumber)
                     .ifPresent(plain -> otherwise.removeIf(view -> hasOneForm(view, version, plain)));
         }
-        List<String> doubtful = views.stream()
-                .filter(view -> otherwise.contains(view) || gainsACheckOfJson(view, version, plan.next()))
+        Set<String> unchecked = UncheckedViews.of(views, version, plan.next());
+        List<String> doubtful = version.views().keySet().stream()
+                .filter(view -> otherwise.contains(view) || unchecked.contains(view))
+                .sorted()
                 .toList();
         var stores = new LinkedHashSet<StoreId>();
         doubtful.forEach(view -> stores.addAll(storesToStop(view, doubtful, version, plan.next())));
@@ -89,15 +90,6 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
                 && one.catalog().fields(view).equals(other.catalog().fields(view));
     }
 
-    /** Without that check, a bad escape has given NULL in place of an error. */
-    private static boolean gainsACheckOfJson(String view, GraphVersion live, GraphVersion next) {
-        Map<StoreId, Store> stores = next.dataflow().storesById();
-        return Stream.ofNullable(next.catalog().relations().get(view))
-                .flatMap(planned -> planned.checks().stream())
-                .filter(check -> !live.catalog().relations().get(view).checks().contains(check))
-                .anyMatch(check -> hasColumnOf(stores.get(check), Type.Kind.JSON));
-    }
-
     /** Before semantics were recorded, a patch could leave rows that differed only in padding. Nothing says if one did. */
     public static List<StoreId> perhapsPatchedWrongly(GraphVersion version) {
         return version.dataflow().stores().stream()
@@ -106,7 +98,7 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
                 .toList();
     }
 
-    private static boolean hasColumnOf(Store store, Type.Kind kind) {
+    static boolean hasColumnOf(Store store, Type.Kind kind) {
         return store instanceof Store.Derived derived
                 && derived.inputs().stream()
                         .flatMap(input -> input.flow().columns().stream())
