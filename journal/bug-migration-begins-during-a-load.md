@@ -16,6 +16,9 @@ On a machine that is short of processors, the change of A4 and A5 is refused whe
 both ways, each with the wait for one epoch, and all but the failover counts six times on a new cluster. That passes 15 s once an epoch takes 0.35 s. The epochs are
 the last without a load, so they may be from before it. They are kept, as writers beside a load are slowed, and would understate the traffic after it.
 
+A `--hold` that builds nothing also becomes ready only after the load. It was admitted with a bound of 5 s and took 25 s, so it now goes into the queue too.
+A build without a budget, held or not, still begins beside the load, and can end later than its estimate.
+
 **Tests.** `CostlyLoadTest`, and `LedgerTest.aRebuildThatALargeLoadHasOvertakenDoesNotBegin`.
 
 **Cost.** The build no longer runs beside the load, so it ends later by its own length. A large load may wait for a migration's estimate. In `waiting_for`

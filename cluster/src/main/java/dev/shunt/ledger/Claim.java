@@ -23,9 +23,13 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
         return new Claim(footprint, builds, stopsViews, migrations);
     }
 
-    /** A build can end only after a large load, so during one no budget can be judged, and no view should stop. */
+    /**
+     * A build can end only after a large load, so during one no budget can be judged, and no view should stop. Nor can
+     * a hold become ready, and one that builds nothing would gain nothing by beginning.
+     */
     boolean waitsForLoads(PlanRequest request) {
         return stopsViews
+                || (!builds && request.options().hold())
                 || (builds
                         && request.options()
                                 .budget()

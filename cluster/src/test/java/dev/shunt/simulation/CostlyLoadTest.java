@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -144,6 +145,21 @@ class CostlyLoadTest {
 
         assertThat(done.phase()).isEqualTo(Phase.DONE);
         assertThat(done.elapsedMillis()).isLessThan(window);
+    }
+
+    @Test
+    void aHoldThatBuildsNothingWaitsForALoadBeforeItBeginsAndSoKeepsItsBound() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runFor(ofSeconds(3));
+        PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
+
+        MigrationReport first = await(cluster.operator.begin(GRAPH.toggle(Feature.DOUBLED_COUNT), hold))
+                .orElseThrow();
+        MigrationReport held = await(cluster.operator.follow(first));
+
+        assertThat(held.late()).as("late, after %d ms", held.elapsedMillis()).isFalse();
+        assertThat(first.waitingFor()).containsExactly(Blocker.LARGE_LOAD);
+        assertThat(awaitInTime(cluster.operator.promote(held.id())).phase()).isEqualTo(Phase.DONE);
     }
 
     @Test

@@ -164,7 +164,7 @@ final class DataStatements {
             // Its next count would fare no better. Only a write that reads can go ahead of the other writers.
             mustRead |= transaction.lastLoadMiscounted();
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(FIRST_BACKOFF.toNanos() << attempt));
-            transaction.rerun();
+            transaction.rerun(attempt);
         }
     }
 

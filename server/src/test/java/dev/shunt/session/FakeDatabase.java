@@ -81,6 +81,7 @@ public final class FakeDatabase implements Database {
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
     private Write lastWrite;
+    private volatile boolean reserved;
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
     private Runnable beforeLookup = () -> {};
@@ -146,6 +147,11 @@ public final class FakeDatabase implements Database {
     /** How many each request has named. */
     public List<Integer> keysLocked() {
         return keysLocked;
+    }
+
+    /** Whether a statement has taken its place to run again. Other writers would have to wait for it. */
+    public boolean isReserved() {
+        return reserved;
     }
 
     public synchronized Write lastWrite() {
@@ -392,11 +398,13 @@ public final class FakeDatabase implements Database {
 
         @Override
         public Rerun rerun(LongConsumer rerunMemory) {
+            reserved = true;
             return new Rerun(new ListLoad(rerunMemory), flushedSnapshot());
         }
 
         @Override
         public void close() {
+            reserved = false;
             openLoads.decrementAndGet();
         }
     }

@@ -7,6 +7,7 @@ import static dev.shunt.testing.Postgres.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.database.Write;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -18,6 +19,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -229,6 +231,42 @@ class TransactionsTest {
             connection.setAutoCommit(false);
             assertThat(outcome(all::executeQuery)).isEqualTo("0A000");
         }
+    }
+
+    /** Neither writes enough to be a load by its size. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM item WHERE qty >= 0", "UPDATE item SET qty = qty + 1"})
+    void aStatementOfManySmallRowsSucceedsThoughTheyKeepChanging(String statement) throws SQLException {
+        execute(one, "INSERT INTO item SELECT n, 'a', 0 FROM generate_series(1, 1000) n");
+        keepRewritingARow();
+
+        try (Statement sent = one.createStatement()) {
+            assertThat(sent.executeUpdate(statement)).isEqualTo(1000);
+        }
+        assertThat(rows(one, "SELECT count(*) FROM item WHERE qty = 0")).isEqualTo("0");
+        assertThat(rig.database().openLoads()).isZero();
+    }
+
+    @Test
+    void aStatementOfFewRowsNeverMakesOthersWait() throws SQLException {
+        execute(one, "UPDATE item SET qty = 1");
+        keepRewritingARow();
+
+        assertThat(outcome(one, "UPDATE item SET qty = qty + 1")).isEqualTo("40001");
+    }
+
+    /** One of the last write's, just before each commit that has not reserved its place. */
+    private void keepRewritingARow() {
+        FakeDatabase database = rig.database();
+        Write last = database.lastWrite();
+        var rewrite = new Write(last.tables(), last.changes().subList(0, 1), List.of(), Optional.empty());
+        database.beforeCommit(() -> {
+            if (!database.isReserved()) {
+                database.beforeCommit(() -> {});
+                var _ = database.commit(rewrite);
+                keepRewritingARow();
+            }
+        });
     }
 
     @Test

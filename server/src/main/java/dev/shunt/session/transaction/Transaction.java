@@ -35,6 +35,12 @@ public final class Transaction {
     /** From here on, files are cheaper than the log. */
     private static final long LOAD_BYTES = 1 << 20;
 
+    /** A statement of so many rows may never find a moment in which nobody writes any of them. */
+    private static final long MANY_ROWS = 1_000;
+
+    /** A load that reserves its place holds up other writers, so plain tries come first. */
+    private static final int REFUSALS_BEFORE_LOAD = 4;
+
     private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
@@ -50,6 +56,7 @@ public final class Transaction {
     private WriteBuffer buffer;
     private final CountedRows counted;
     private boolean lastLoadMiscounted;
+    private boolean manyRowsConflicted;
 
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
@@ -353,6 +360,8 @@ public final class Transaction {
             conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
             lastLoadMiscounted = buffer.load().isPresent()
                     && (outcome instanceof Database.Outcome.Recount || (conflicted.isPresent() && counted.hasLooked()));
+            manyRowsConflicted = buffer.size() >= MANY_ROWS
+                    && (outcome instanceof Database.Outcome.Conflict || outcome instanceof Database.Outcome.Recount);
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     justCommitted = true;
@@ -396,8 +405,14 @@ public final class Transaction {
     /**
      * Prepares for the statement whose commit has just been refused to run again. A large one would only meet another
      * conflict, so it goes ahead of the other writers. The commit must follow without waiting for the client.
+     *
+     * @param refusals how often the statement has been refused by now
      */
-    public void rerun() {
+    public void rerun(int refusals) {
+        if (conflicted.isEmpty() && manyRowsConflicted && refusals >= REFUSALS_BEFORE_LOAD) {
+            // Only a load can go ahead, so it becomes one however few bytes it has.
+            buffer = new WriteBuffer(database, memory::charge, 0);
+        }
         conflicted.ifPresent(load -> {
             conflicted = Optional.empty();
             Load.Rerun rerun = cancellation.interruptibly(() -> load.rerun(memory::charge));
