@@ -429,3 +429,8 @@ Doctored copies of the records of `kafka` and `access`, with a record twice, a r
 
 `self_check` was run last, against 0caf2410, to try the changed judge. It caught all 24 doctored records. A view lacked a write for 11.5 s beside its `COPY`, as in (ac).
 P44 was broken too, since from 61f603f1 on the judge no longer lets the views of a load say that they are catching up, and that build's still do.
+
+## 2027-01-05: the probes of failing nodes, at 71eb3026
+
+The ten black-box probes of the group `nodes` were run once, one after another, on four cores that builds and tests shared. All passed: D7 (a disk that gives errors, and one
+that is read-only), D9, D11, D12, D13, D14, D15, D17 and K15. Another cluster may have held their consoles' ports during D7's second probe and D9.
