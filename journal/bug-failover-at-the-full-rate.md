@@ -20,8 +20,8 @@ After an epoch that took too long, the next eight grow by a tenth at most.
 After such a checkpoint a move may now owe as much as a failure. `leadersMoveBackThoughASaveTakesLongerThanWritersAreHeld` fails without that. In the simulation such a
 move showed writes after up to 5.9 s. With saves of 6 s, or 4.5 s and 40 writers, leaders stay until the writers ease off, as a move would owe too much.
 
-**Open.** With 40 writers that offer more than the shards take, single writes waited 12 to 18 s, with these holds and without. `WriteIntake` turns a write away
-after 2 s, and when it is sent again it goes to the back of the queue. `manyWritersTakeTurns` is expected to fail.
+**Writers were not served in turn (P10).** With 40 writers that offer more than the shards take, single writes waited 12 to 18 s, with these holds and without. `WriteIntake` turned a write away
+after 2 s, and when it is sent again it went to the back of the queue. It now keeps its place, and waits 5 s the next time. `manyWritersTakeTurns` fails without that.
 
 ## A clogged link was noticed late (P49)
 **How it showed.** In the scenario `slow`, a follower whose link was capped at 500 kbit was called slow only after 9 s, and reads lacked a write for 11.2 s.

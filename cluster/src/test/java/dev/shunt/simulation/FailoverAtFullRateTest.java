@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writers offer more than the shards can take, and saving is slow. So all that may be owed at a failover is owed. */
 class FailoverAtFullRateTest {
@@ -106,7 +105,6 @@ class FailoverAtFullRateTest {
 
     /** In turn, none would wait for much over six seconds. Who is passed over depends on how the retries fall into step. */
     @Test
-    @ExpectedToFail("P10: a write that has waited for 2 s is sent again, and goes to the back of the queue")
     void manyWritersTakeTurns() {
         assertThat(IntStream.of(52, 54, 55, 56, 58, 60)
                         .map(writers -> new FailoverAtFullRateTest().overdueAmong(writers)))

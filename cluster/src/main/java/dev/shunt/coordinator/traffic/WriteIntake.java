@@ -17,10 +17,8 @@ import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +33,10 @@ public final class WriteIntake {
     private static final int ENTRIES_IN_FLIGHT = 2;
 
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+    /** A gateway gives up 12 s after its last answer, and a failover must still fit in. */
+    private static final Duration LONGEST_FURTHER_WAIT = Duration.ofSeconds(5);
+
+    private static final Duration PLACE_KEPT_FOR = Duration.ofMinutes(2);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(750);
 
@@ -46,7 +48,17 @@ public final class WriteIntake {
             CompletableFuture<ToCoordinator.RecentWrites> answer) {}
 
     /** A transaction is admitted with its first piece, which reserves the room for all. */
-    private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
+    private record Waiting(
+            WritePart part,
+            boolean admitted,
+            Duration since,
+            Duration firstCame,
+            CompletableFuture<WriteResult> result) {
+        /** Writes are let in by bursts, and one that is away being told to come again misses its turn. */
+        Duration patience() {
+            return firstCame.equals(since) ? LONGEST_WAIT : LONGEST_FURTHER_WAIT;
+        }
+
         long reservation() {
             return admitted ? 0 : part.totalBytes();
         }
@@ -57,7 +69,10 @@ public final class WriteIntake {
     private final Pace pace;
     private final Generations generations;
     private final LockedKeys lockedKeys;
-    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final List<Waiting> queue = new ArrayList<>();
+    /** When each write first came that has been told to come again. It keeps its place in the queue. */
+    private final Map<WritePart.Id, Duration> turnedAway = new HashMap<>();
+
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private Optional<Pause> pause = Optional.empty();
     private Duration reviewedAt = Duration.ZERO;
@@ -83,11 +98,18 @@ public final class WriteIntake {
         boolean admitted = part.index() > 0
                 || (part.commitIf().isEmpty()
                         && term.ledger().unfinishedWrites().contains(part.transaction()));
-        var waiting = new Waiting(part, admitted, term.loop().now(), new CompletableFuture<>());
+        Duration now = term.loop().now();
+        Optional<Duration> cameBefore = Optional.ofNullable(turnedAway.remove(part.transaction()));
+        var waiting = new Waiting(part, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
         if (admitted) {
             // Those who wait may be waiting for it to end.
             lastPieceAt.put(part.transaction(), waiting.since);
             queue.addFirst(waiting);
+        } else if (cameBefore.isPresent()) {
+            long ahead = queue.stream()
+                    .takeWhile(other -> other.admitted || other.firstCame.compareTo(waiting.firstCame) <= 0)
+                    .count();
+            queue.add((int) ahead, waiting);
         } else {
             queue.addLast(waiting);
         }
@@ -119,11 +141,20 @@ public final class WriteIntake {
         if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
-        queue.removeIf(waiting -> !waiting.admitted
-                && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
-                && waiting.result.complete(
-                        new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND)));
+        turnAwayOverdue();
         abandonStalled();
+    }
+
+    private void turnAwayOverdue() {
+        turnedAway.values().removeIf(came -> term.loop().since(came).compareTo(PLACE_KEPT_FOR) > 0);
+        for (Iterator<Waiting> all = queue.iterator(); all.hasNext(); ) {
+            Waiting next = all.next();
+            if (!next.admitted && term.loop().since(next.since).compareTo(next.patience()) > 0) {
+                all.remove();
+                turnedAway.put(next.part.transaction(), next.firstCame);
+                next.result.complete(new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND));
+            }
+        }
     }
 
     public void refuseAll() {
