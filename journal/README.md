@@ -129,9 +129,12 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 
 - [A batch of long records was read before anything counted it (sibling of D10)](bug-long-records-in-a-batch.md)
 - [A blind ON CONFLICT rewrote its key](bug-upsert-rewrites-key.md)
+- [A heavy write held up all views and writers for over 10 s before its view was set aside](bug-heavy-write-holds-up-all-views.md)
 - [A long epoch or a pause made a healthy view fail (K7, M13)](bug-stall-blamed-by-a-guess.md)
 - [A node that ran out of memory left no sign of why](bug-crash-loop-backstop.md)
 - [A patch that is too much for an epoch (M1, V3, V15)](bug-patch-too-large-for-an-epoch.md)
+- [A plain failover at the full rate took over 10 s](bug-failover-at-the-full-rate.md)
+- [A retained version passed `--max-disk`, and cached state passed `--max-memory`](bug-bounds-left-out-state.md)
 - [A scan of a join kept thousands of one key's long rows](bug-join-key-in-a-scan.md)
 - [A short query still ended its node (siblings of H10)](bug-values-that-swell-when-printed.md)
 - [A1: a source's view was called fresh while it showed a part of the first copy](bug-source-fresh-too-early.md)
@@ -161,15 +164,19 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [H4, H13: logins outlived their password, or their user](bug-logins-outlive-their-rights.md)
 - [H5: a stranger stopped a node through its second port](bug-strangers-use-up-files.md)
 - [K10, A5, A4, K8 (c): a migration began during a large load](bug-migration-begins-during-a-load.md)
+- [K11, A8, A9: the tables of a large load lagged until it had ended](bug-writes-behind-a-load.md)
 - [K12, A11, K13, M17, A10, A3, M5: a view was not built again, or a migration was rolled back for a write](bug-rebuilds-and-migrations-that-never-finish.md)
+- [K12: a migration that began again forgot what it was asked for with](bug-restart-forgets-options.md)
 - [K14, M8, A12: every new generation started a backfill from nothing](bug-backfill-starts-again.md)
 - [K15, A13: a read that had begun stayed on a slow node](bug-read-stays-on-a-slow-node.md)
 - [K1: an acknowledged `COPY` was lost when disks were replaced one at a time](bug-load-files-not-copied-again.md)
 - [K4: state was retracted under other rules than built it](bug-state-under-other-semantics.md)
 - [K5, A2: a DELETE by key gave wrong counts](bug-delete-count.md)
 - [K5: two DELETEs that overlapped both counted one row](bug-overlapping-deletes.md)
+- [K8 (a): an admitted change passed its window, or held writers back](bug-window-passed.md)
+- [K8 (b), M18: a join's large keys passed `--max-disk`](bug-large-keys-pass-the-disk-limit.md)
 - [K9, A6, A7: a load was sliced, or not, by the cost of other rows](bug-load-sliced-by-other-rows.md)
-- [Kafka's transactions landed record by record](bug-kafka-transactions-in-parts.md)
+- [Kafka's and Debezium's transactions landed record by record](bug-kafka-transactions-in-parts.md)
 - [M10: an apply could leave a live graph that could not be planned](bug-old-rename-comment-blocks-plans.md)
 - [M12: `revert` made a view live that failed on an old row](bug-revert-makes-a-failing-view-live.md)
 - [M14: `apply` exited with 1, and the change was live](bug-exit-1-yet-live.md)
@@ -178,11 +185,16 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
 - [M4, M11: views read the clock of another point](bug-clock-of-another-point.md)
 - [M6: a change that could not fit the disk was admitted](bug-backfill-fills-the-disk.md)
+- [M7: the backfill of a median slowed almost to a halt](bug-median-backfill-halts.md)
 - [M9: "No changes", and then the edit that was taken back went live](bug-edit-taken-back-goes-live.md)
 - [No election after a power cut while a voter was being added](bug-power-cut-while-a-voter-is-added.md)
 - [One large failing row stopped all views (D6)](bug-large-failing-row.md)
+- [P23: a purge of many small rows failed with `40001`](bug-purge-under-a-megabyte.md)
+- [P3: a Kafka source took 6 to 21 s to read again after a failover](bug-kafka-slow-after-failover.md)
+- [Planning had no limit of time or memory](bug-planning-had-no-limit.md)
 - [Quadratic work, and partitions that were held whole (V1, H2, M2, K3)](bug-whole-values-and-partitions.md)
 - [Rare forms that were answered differently from PostgreSQL](bug-rare-forms.md)
+- [Removing a join was estimated at 25 times its rows](bug-removed-join-overestimated.md)
 - [S11: two settings were accepted and misread](bug-misread-settings.md)
 - [S12: a constant in `GROUP BY` replaced equal constants inside calls](bug-constant-group-key.md)
 - [S1: the schema in `schema.table.column` was ignored](bug-schema-of-a-column.md)
@@ -211,6 +223,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
 - [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
 - [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)
+- [What waited for many stalled peers could fill the heap](bug-stalled-peers-fill-the-heap.md)
 - [With five voters, an acknowledgement counted after its node had forgotten it](bug-acknowledgement-outlives-a-restart.md)
 - [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)
 - [`lag_seconds` left out the time without a coordinator](bug-lag-after-an-election.md)

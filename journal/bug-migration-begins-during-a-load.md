@@ -11,6 +11,7 @@ the ledger made one, by letting the rest of the load into the backlog.
 steady loads would keep it out for ever. If a load commits between a rebuild's admission and its log entry, the entry is void and the rebuild is queued.
 
 A large load that commits after a migration has begun still delays its end, as no estimate can foresee it.
+`CostlyLoadTest.aLoadThatComesLaterDoesNotMakeAChangePassItsWindow` is expected to fail. Holding such loads back would stop their ingest for as long as the migration runs.
 
 On a machine that is short of processors, the change of A4 and A5 is refused when its turn comes, though on an idle one it takes 0.5 s. Its window must hold a failover and
 both ways, each with the wait for one epoch, and all but the failover counts six times on a new cluster. That passes 15 s once an epoch takes 0.35 s. The epochs are

@@ -434,3 +434,12 @@ P44 was broken too, since from 61f603f1 on the judge no longer lets the views of
 
 The ten black-box probes of the group `nodes` were run once, one after another, on four cores that builds and tests shared. All passed: D7 (a disk that gives errors, and one
 that is read-only), D9, D11, D12, D13, D14, D15, D17 and K15. Another cluster may have held their consoles' ports during D7's second probe and D9.
+
+## 2027-01-05: the referee at the full rate, at 0caf2410, and the simulation
+
+The referee ran `parcels` with `--faults --rows 20000000 --rate 60000 --checks 0 --no-verify --seed 5` on an idle machine. **It was stopped after 6 of the 12 changes**,
+before its verdict on lag. The logs showed [what a failover owed](bug-failover-at-the-full-rate.md). Healthy nodes were also called slow 13 times in 7 minutes,
+as all five shared 32 saturated cores, and most such verdicts cost a generation. That is not mended.
+
+At 71eb3026 the simulation ran from seed 700001, with `-Dsimulation.seeds=3500`. No read was wrong and no write lost. Ten seeds rolled back a hold, and one threw in `VoterKeeper`.
+Both are mended, and 1,500 of those seeds were then clean.

@@ -148,6 +148,20 @@ class CostlyLoadTest {
     }
 
     @Test
+    @ExpectedToFail("A4: a migration can end only after a large load, also one that commits after it began")
+    void aLoadThatComesLaterDoesNotMakeAChangePassItsWindow() {
+        long window = ofSeconds(30).toMillis();
+        var budget = new Budget(Optional.of(window), Optional.empty(), Optional.empty(), Optional.empty());
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(1) : Duration.ZERO);
+        MigrationReport begun = regroup(new PlanOptions(false, false, true, Optional.of(budget)));
+
+        pointOf(client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100)));
+        chargeForRows();
+
+        assertThat(await(cluster.operator.follow(begun)).elapsedMillis()).isLessThan(window);
+    }
+
+    @Test
     void aHoldThatBuildsNothingWaitsForALoadBeforeItBeginsAndSoKeepsItsBound() {
         costlyLoad(ALWAYS_LARGE_ROWS + 100);
         world.runFor(ofSeconds(3));
