@@ -6,6 +6,9 @@
 
 **Fix.** The coordinator's heartbeat names the slow nodes that no longer lead any shard. A read that waits for one fails with `40001`, as for a dead node.
 
-**Test.** `RemoteScanTest`.
+At first it left out nodes that count as down. In the scenario `slow` the coordinator lost a follower on a clogged link after 3.3 s, while another node still heard
+a trickle from it, and its reads and `DELETE`s waited 13 to 16 s. The heartbeat now names those too.
+
+**Tests.** `RemoteScanTest`, and `OneNodeSlowTest.readersAreAlsoToldToLeaveANodeThatCountsAsDown`.
 
 **Cost.** A long read or a backup that meets a slow node must be run again. The heartbeat has a new field, from feature level 2.

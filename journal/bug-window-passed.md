@@ -29,3 +29,7 @@ cluster with no room to spare writers still slow down. To refuse that would leav
 
 We first applied the rule on upkeep to every change, less the rows that it frees. On a saturated cluster of four cores, parcels' 05 and 11 then came to 0.86 and 0.91,
 and more cores would have had them refused. Their estimates had the cluster busy 145% and 173% of the time, yet writers got 4,600 of 5,000 changes a second.
+
+**A bug in the fix.** On a machine with four times more work than cores, one change was put at 513 s where its like took 8 to 74 s, and under `--cpu-share` the estimate sets
+the pace. The likely cause is that expressions were timed by the wall clock, so that one wait for a core passed for their cost. They are now timed by the thread's processor time.
+`ThreadLoopTest` holds that clock; no test shows the overestimate. A change under a share is still slower than before the timing, as its expressions now count against the share.

@@ -105,7 +105,7 @@ final class RemoteScan implements RowCursor {
                     return next.counted.get(MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException _) {
                     if (isRelieved.test(next.node)) {
-                        throw lost(next.node, "it is slow, and its shards have moved");
+                        throw lost(next.node, "it is slow or silent, and its shards have moved");
                     }
                 }
             }

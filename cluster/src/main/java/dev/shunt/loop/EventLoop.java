@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
     /** The time of day, only for showing to people. */
     long wallMillis();
 
+    /** The processor time that the calling thread has used, whichever that is. It stands still while the thread waits for a core. */
+    long processorNanos();
+
     default Duration since(Duration moment) {
         return now().minus(moment);
     }

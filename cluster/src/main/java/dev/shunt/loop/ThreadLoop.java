@@ -1,5 +1,6 @@
 package dev.shunt.loop;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,6 +28,11 @@ public final class ThreadLoop implements EventLoop {
     @Override
     public Duration now() {
         return Duration.ofNanos(System.nanoTime());
+    }
+
+    @Override
+    public long processorNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -100,7 +100,7 @@ public interface ToWorker {
      * @param repairs for those of them that it lacks, a node to copy from
      * @param lagging those of them of which some replica is behind or away
      * @param slowIn why this node counts as slow, if it does
-     * @param relieved the slow nodes that have lost all their leaders, if there are any
+     * @param relieved the slow or silent nodes that have lost all their leaders, if there are any
      */
     record Probe(
             long term,

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +125,28 @@ class OneNodeSlowTest {
         rehearsal.world.runFor(ofSeconds(5));
 
         assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+    }
+
+    /** A link may be so clogged that the coordinator hears nothing, while a reader still hears a trickle. */
+    @Test
+    void readersAreAlsoToldToLeaveANodeThatCountsAsDown() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        var relieved = new HashSet<NodeId>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess process, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.Probe probe) {
+                    probe.relieved().ifPresent(relieved::addAll);
+                }
+            }
+        });
+
+        cluster.pause(victim);
+        rehearsal.world.runFor(ofSeconds(5));
+
+        assertThat(relieved).containsExactly(victim);
     }
 
     private static Rehearsal rehearse(int nodes) {

@@ -493,7 +493,7 @@ public final class Admissions {
     }
 
     private Ruling forecast(Candidate candidate, Observations observed) {
-        var timer = new ExpressionTimer(() -> term.loop().now().toNanos());
+        var timer = new ExpressionTimer(term.loop()::processorNanos);
         var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget, timer);
         Forecast forecast = model.forecast();
         List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());

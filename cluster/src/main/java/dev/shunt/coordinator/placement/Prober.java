@@ -123,8 +123,8 @@ public final class Prober {
 
     private Optional<SortedSet<NodeId>> relieved() {
         var relieved = new TreeSet<>(term.shape().nodes());
-        relieved.removeIf(node ->
-                !roster.isSlow(node) || term.state().generation().leaders().contains(node));
+        relieved.removeIf(node -> (!roster.isSlow(node) && roster.reports().containsKey(node))
+                || term.state().generation().leaders().contains(node));
         return relieved.isEmpty() || term.shape().featureLevel() < 2 ? Optional.empty() : Optional.of(relieved);
     }
 

@@ -43,6 +43,11 @@ public final class SimulatedThread implements EventLoop {
     }
 
     @Override
+    public long processorNanos() {
+        return 0;
+    }
+
+    @Override
     public long wallMillis() {
         return world.now().toMillis();
     }
