@@ -443,3 +443,67 @@ as all five shared 32 saturated cores, and most such verdicts cost a generation.
 
 At 71eb3026 the simulation ran from seed 700001, with `-Dsimulation.seeds=3500`. No read was wrong and no write lost. Ten seeds rolled back a hold, and one threw in `VoterKeeper`.
 Both are mended, and 1,500 of those seeds were then clean.
+
+## 2027-01-05: the list of promises, with the ten new scenarios, at df27ff8a
+
+Made once, by someone who wrote none of the code, with `--seed 96374 --jobs 7`. No bound was changed. Each scenario had four or five of the 32 cores. The load average
+rose to 123, nearly all from the check itself: other work took up to a core in the first minutes, and about four for a time near the end.
+It was stopped after 16.5 minutes, so **`step_redone` and `self_check` were not judged**. All else was.
+
+**There was no wrong answer, no lost write, and no node that exited without cause.** P3, P5, P6, P10, P34, P49 and P55 were broken.
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `slow` | 1,806 | 3,911 | 26 | 13.4, 16.0 | **P3, P10 and P49 broken** (aj) |
+| `upgrade` | 1,309 | 2,878 | 28 | 23.4, 6.7 | **P10 and P55 broken** (ak) |
+| `mixture` | 3,706 | 6,830 | 6 | 9.5, 9.6 | **P5 and P34 broken** (al) |
+| `pauses` | 13,311 | 21,040 | 14 | 3.9, 4.8 | **P5 and P34 broken** (am) |
+| `crashes` | 10,236 | 17,541 | 13 | 5.7, 5.5 | **P5 and P34** (am) and **P6 broken** (an) |
+| `large_faults` | 6,916 | 6,139 | 3 | 6.2, 4.9 | Held, but only one fault of three met a load in full (ao) |
+| `replaced` | 877 | 1,891 | 0 | 4.4, 4.0 | Held, but it missed its case (ao) |
+| `large` | 8,353 | 6,913 | 0 | 2.9, 3.7 | Held |
+| `heavy` | 1,907 | 2,993 | 2 | 4.2, 5.9 | Held |
+| `storm` | 5,322 | 9,604 | 25 | 7.4, 5.9 | Held |
+| `steps` | 13,231 | 10,071 | 4 | 3.1, 3.0 | Held |
+| `team` | 11,468 | 17,721 | 16 | 3.2, 3.5 | Held |
+| `disks` | 2,721 | 4,676 | 22 | 3.2, 4.1 | Held |
+| `cuts` | 3,618 | 4,230 | 37 | 4.9, 5.3 | Held |
+| `budgets` | 1,816 | 3,417 | 12 | 4.0, 4.1 | Held |
+| `members` | 1,901 | 4,126 | 16 | 7.4, 5.3 | Held |
+| `full_disks` | 1,255 | 2,031 | 16 | 1.7, 2.3 | Held, with seven exits on a full disk |
+| `restores` | 1,002 | 1,993 | 10 | 3.9, 4.1 | Held |
+| `elections` | 1,890 | 2,123 | 16 | 2.2, 2.4 | Held |
+| `vouch` | 922 | 1,695 | 8 | 3.0, 3.5 | Held |
+| `damage` | 848 | 1,713 | 12 | 5.9, 5.7 | Held |
+| `kafka` | 1,724 | 1,515 | 21 | 3.7, 6.1 | Held |
+| `access` | 2,730 | 1,787 | 0 | 3.6, 3.9 | Held |
+| Eleven short probes | | | | | Held, `hidden_writes` too |
+
+The causes below come from the logs, the records and the code. 3c61221c came after this run, and is meant to mend (aj) and (am); the check has not been run on it.
+
+**(aj) With a follower's link capped at 500 kbit/s, a healthy node lacked a write for 16.0 s, and its blind writers waited 13.4 s.** The coordinator called the capped node down after 3.3 s,
+and moved its shards, so it never called it slow. But `Prober.relieved` names only slow nodes. The third node's reads, and most likely its `DELETE`s' lookups, waited for the capped
+one until its own link fell silent, 13 s after the cap.
+
+**(ak) Between two releases, three transactions that update the counter took 12 to 27 s, and then failed with `40001`.** All began before `upgrade --finish`.
+Nothing is locked at feature level 1, so they most likely lost each rerun, as in (o).
+
+**(al) `apply` had not ended after 240 s.** It had not hung, and went live 7 s later. It was queued for 106 s, met three faults, and then waited about 40 s with all its rows read. A migration that builds
+[ends only after a large load](../docs/clients.md), also one of another table. So the rebuild of a view that was set aside, and a cancelled rebuild, ended in the same second as this one,
+over 80 s after their last rows were read. The view of the cancelled one was stopped for 65 s after the cancel.
+
+**(am) A green change with a share of 8% had not ended after 240 s**, once in each. Both were still advancing. They had been admitted with estimates of 513 and 136 s, and the estimate sets the pace of a share.
+Such backfills were up to three times slower than at 0caf2410: in `steps`, one read 3,200 rows a second against 10,000. Whether the code or the measured speed made the difference was not found.
+The one in `crashes` also took 47 MB of disk against a forecast of up to 24 MB, with no limit set.
+
+**(an) 1,158 rows were read again after the judge had counted a backfill as finished.** Most likely no finished step was redone. The running sum has two backfills, and the judge takes the end of the first for both.
+The count of rows read was still rising when a move of leaders lost what the second had not yet saved.
+
+**(ao) Two scenarios miss their cases.**
+- In `large_faults` the kill of the coordinator came 5.6 s into a `COPY` of 19.8 s. The next kill met the `UPDATE` while it still read its rows, so it failed with `40001`, and the scenario left that slab alone.
+  So "kill all, during a `DELETE`" had no `DELETE`. The same happened at 0caf2410. `mixture` did have kills and a pause in mid-load, but no crash of all and no emptied disk.
+- `replaced` waits for a view that is not fresh, which a load no longer causes. The short `COPY` and all three replacements came after the long load had ended. It should wait for `large_transaction` in the status.
+
+**The checker was reviewed, by reading.** The floor for a restored view (ah) is strict: it is left out only for reads with a warning, of a view that may have been stopped during the backup, and the tables' floor and the
+version's always stay. Against the copy that `promises/` was taken from, the 65 promises' words, the bounds, and the old scenarios' workloads are unchanged. P44 is stricter. `53100` is now also accepted on a full disk, and
+a node owes nothing before it joins or once it is drained; only new scenarios meet these. The wait for a load to begin looks at `large_transaction`, as its views no longer say that they are catching up.
