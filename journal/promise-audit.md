@@ -507,3 +507,27 @@ The count of rows read was still rising when a move of leaders lost what the sec
 **The checker was reviewed, by reading.** The floor for a restored view (ah) is strict: it is left out only for reads with a warning, of a view that may have been stopped during the backup, and the tables' floor and the
 version's always stay. Against the copy that `promises/` was taken from, the 65 promises' words, the bounds, and the old scenarios' workloads are unchanged. P44 is stricter. `53100` is now also accepted on a full disk, and
 a node owes nothing before it joins or once it is drained; only new scenarios meet these. The wait for a load to begin looks at `large_transaction`, as its views no longer say that they are catching up.
+
+## 2027-01-05: faults in mid-load, and `slow` again, at 3fe59bb4
+
+To mend (ao), `replaced` and the three faults of `large_faults` now wait until the status says that a large transaction "is being applied". One that still reads its rows does not count.
+They look again just before each kill. After a miss the record is still judged, and the scenario is reported as one that could not run, unless it broke a promise.
+At its end `replaced` also waits for the load to leave the status. No bound or workload was changed.
+
+Each ran once, side by side, with `--seed 96374 --jobs 3` on ten cores. CI ran on the same machine, and the load average rose to 73 on 32 cores. To end in time, `large_faults`
+was given all ten cores after 295 s, when its last fault was over and the other two had ended. **There was no wrong answer, no lost write, and no node that exited.**
+
+| Scenario | Cores | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|--:|---|---|
+| `replaced` | 3 | 2,475 | 5,655 | 0 | 1.9, 1.8 | Held, with all three disks replaced in mid-load |
+| `large_faults` | 3, then 10 | 7,845 | 8,043 | 3 | 6.9, 5.7 | Held, with all three faults in mid-load |
+| `slow` | 4 | 2,122 | 4,559 | 30 | 7.0, 11.0 | **P3 broken** (ap) |
+
+- In `replaced` the short `COPY` was acknowledged during the long one, after 34.6 s. The disks went with 775,245, 705,418 and 535,916 rows to go. Both loads were there at the end.
+- In `large_faults` the faults came with 586,533, 590,341 and 521,216 rows to go. The `DELETE` lost its connection when all nodes were killed, and showed 43 s later.
+- The long `COPY` and that `DELETE` were never acknowledged, so the judge would also accept their absence. That they took effect was read from the records.
+- (aj) did not show: with a follower capped at 500 kbit/s the waits were 4.6 and 7.2 s.
+- A copy of `replaced`, with loads too small to be applied in parts, reported three misses and exited with 2.
+
+**(ap) Before any fault, a read of every row of `ranked_a` lacked a write for 11.0 s**, in one check of 3,076. The first two builds had just begun, and such reads took up to 6 s each.
+The write was acknowledged during one of them. The next began 2.6 s after that, lacked it, and took 4.9 s; the one after took 3.2 s. The busy machine is the likely cause, but that was not shown.

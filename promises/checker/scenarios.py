@@ -20,10 +20,16 @@ class GivenUp(Exception):
     """The cluster did not recover, so the rest of the scenario is left out."""
 
 
+def is_applying(status):
+    """The status also names a large transaction that still reads its rows, and so is not committed."""
+    return "is being applied" in (status.get("large_transaction") or "")
+
+
 class Stage:
     def __init__(self, harness, seed, isolated, old_launcher=None):
         self.harness, self.seed, self.isolated, self.chance = harness, seed, isolated, random.Random(seed)
         self.old_launcher, self.closed = old_launcher, False
+        self.misses = []
 
     def open(self, families=ROW_LEVEL, nodes=3, new_fleet=Fleet, **periods):
         """A period is 997 groups of 20 rows."""
@@ -56,6 +62,23 @@ class Stage:
         if self.fleet.when(lambda status: building(status) >= builds, 15):
             sleep(self.chance.uniform(0, 1.5))
         self.record.exercised[f"faults beside {building(self.fleet.vitals)} builds"] += 1
+
+    def await_load(self, writing):
+        """Waits until the load of that thread is committed and is being applied, or the thread has ended."""
+        self.fleet.when(lambda status: not writing.is_alive() or is_applying(status), 120)
+
+    def in_mid_load(self, what, writing):
+        """Notes whether the load of that thread is being applied now. If not, the scenario goes on, but has missed its case."""
+        hit = self.fleet.when(lambda status: True, 10) and is_applying(self.fleet.vitals) and writing.is_alive()
+        self.record.exercised["in mid-load"] += hit
+        if hit:
+            say(f"{what}: {self.fleet.vitals['large_transaction']}")
+        else:
+            self.miss(f"{what}: no committed load is being applied")
+
+    def miss(self, why):
+        say(f"MISSED {why}")
+        self.misses.append(why)
 
     @contextmanager
     def phase(self, name, excused=(), safety=(), timing=(), stops=()):
@@ -331,21 +354,26 @@ def large_faults(stage):
     def computing():
         fleet.when(lambda status: status.get("large_transaction") or status.get("lag_seconds", 0) > 1, 10)
         sleep(stage.chance.uniform(0, 2))
+
+    def applying(name, writing):
+        stage.await_load(writing)
+        sleep(stage.chance.uniform(0, 2))
+        stage.in_mid_load(f"the fault during the {name}", writing)
     slab, (leader, other, third) = Slab(clients, "b", 30), stage.roles()
     writing = background(slab.copy, other)
-    computing()
+    applying("COPY", writing)
     stage.crash("kill the coordinator, during a COPY", leader)
     stage.finish(writing)
     leader, other, third = stage.roles()
     writing = background(slab.update, leader)
-    computing()
+    applying("UPDATE", writing)
     with stage.fault("a follower returns empty, during an UPDATE", other, safety=["P13"]):
         fleet.kill(other)
         fleet.wipe_disk(other)
         fleet.start(other)
     stage.finish(writing)
     writing = background(slab.delete, third)
-    computing()
+    applying("DELETE", writing)
     stage.crash("kill all, during a DELETE", *fleet.members, down=0)
     stage.finish(writing)
     slabs = [Slab(clients, "b", 25) for _ in range(2)]

@@ -173,19 +173,24 @@ def replaced(stage):
 
     def stale(node):
         return fleet.attempt("SELECT name FROM shunt.freshness WHERE state <> 'fresh'", node)
+
+    def loaded():
+        return fleet.when(lambda status: not status.get("large_transaction"), 1)
     # The time that the load costs is judged by `large`. This is about what is lost.
     with stage.fault("disks are replaced in turn, after a COPY", *fleet.members, safety=["P13", "P52"]):
         loading = background(long.copy, 0)
-        wait_until(lambda: not loading.is_alive() or stale(0), 60)
+        stage.await_load(loading)
         short.copy(1)
         stage.record.exercised["COPYs acknowledged behind a load"] += short.sound and loading.is_alive()
+        if not short.sound:
+            stage.miss("the short COPY was not acknowledged")
         for node in (2, 1, 0):
             must(stage, ["P13", "P50"], fleet.when(caught_up, 180), f"not caught up after 180 s: {fleet.vitals.get('nodes')}")
-            stage.record.exercised["disks replaced during the load"] += loading.is_alive()
+            stage.in_mid_load(f"the disk of node {node} is replaced", loading)
             fleet.kill(node)
             fleet.wipe_disk(node)
             fleet.start(node)
             sleep(4)
         stage.finish(loading)
-        must(stage, ["P2"], wait_until(lambda: stale(1) == [], 240, pause=1) is not None,
+        must(stage, ["P2"], wait_until(lambda: loaded() and stale(1) == [], 240, pause=1) is not None,
              "the loads cannot be read 240 s after the last disk was replaced")
