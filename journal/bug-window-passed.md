@@ -33,3 +33,7 @@ and more cores would have had them refused. Their estimates had the cluster busy
 **A bug in the fix.** On a machine with four times more work than cores, one change was put at 513 s where its like took 8 to 74 s, and under `--cpu-share` the estimate sets
 the pace. The likely cause is that expressions were timed by the wall clock, so that one wait for a core passed for their cost. They are now timed by the thread's processor time.
 `ThreadLoopTest` holds that clock; no test shows the overestimate. A change under a share is still slower than before the timing, as its expressions now count against the share.
+
+**Another.** On `parcels` at 20M rows the first build was timed on cold code, put at 46 to 67 s, and took 19. From that the cluster learnt a speed that was far too high,
+so later changes were put at a fifth to a third of their time, and one passed its bound. Speed is now learnt from the counted steps alone, and timed expressions come on top.
+`KnownBudgetBugsTest.theClustersSpeedIsNotLearntFromTimedExpressions` fails without that. The cost is estimates that err on the long side.

@@ -164,6 +164,8 @@ public final class CostModel {
 
         double leastUpkeep = count.total(work -> work.leastUpkeepSteps) / shards / bestStepsPerSecond();
 
+        // Timing errs on the long side, most of all on cold code, which must not make the cluster seem fast.
+        double countedSteps = stepsPerShard - count.total(work -> work.timedSteps) / shards;
         var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
@@ -176,7 +178,7 @@ public final class CostModel {
                 (long) footprint.memoryBound(seconds, workSeconds),
                 upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
                 new Estimate.Basis(
-                        share < spare ? 0 : stepsPerShard, share, waitSeconds, (long) footprint.diskBytes(seconds)),
+                        share < spare ? 0 : countedSteps, share, waitSeconds, (long) footprint.diskBytes(seconds)),
                 tables(new Timing(seconds, workSeconds, share, leastShare)));
         Pacing pacing = pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty());
         return new Forecast(

@@ -90,6 +90,9 @@ final class WorkCount {
         double rangeBytes;
 
         double upkeepSteps;
+        /** Those of {@link #steps} that were timed, and not counted. */
+        double timedSteps;
+
         double leastUpkeepSteps;
         double changesPerSecond;
 
@@ -301,6 +304,7 @@ final class WorkCount {
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
         ChangedRows written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
         work.steps += rows * (fill.isPresent() ? edge.steps() : ROWS_OF_A_CHANGE * (edge.steps() + probes));
+        work.timedSteps += rows * (fill.isPresent() ? 1 : ROWS_OF_A_CHANGE) * edge.expressionSteps;
         if (fill.isEmpty()) {
             stepsBelowFills = stepsBelowFills.plus(migrated.times(ROWS_OF_A_CHANGE * (edge.steps() + probes)));
         }
@@ -324,12 +328,12 @@ final class WorkCount {
     /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
     private void chargeJoin(InputWork edge, StoreWork work) {
         double steps = expressions.ofJoin(edge.input, passesOver(edge.source()));
-        if (edge.input.fill().isPresent()) {
-            double hottest = edge.supply.partners() * observed.shape().shardCount();
-            work.steps += steps + Math.max(0, hottest - edge.sourceRows()) * edge.expressionSteps;
-        } else {
-            work.steps += ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
-        }
+        double hottest = edge.supply.partners() * observed.shape().shardCount();
+        double once = edge.input.fill().isPresent()
+                ? steps + Math.max(0, hottest - edge.sourceRows()) * edge.expressionSteps
+                : ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
+        work.steps += once;
+        work.timedSteps += once;
         work.upkeepSteps += steps * turnover(edge.source(), this::traffic);
         work.leastUpkeepSteps += steps * turnover(edge.source(), this::leastTraffic) * leastPart(edge);
     }

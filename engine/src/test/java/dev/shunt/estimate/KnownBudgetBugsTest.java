@@ -84,6 +84,20 @@ class KnownBudgetBugsTest {
         assertThat(costly).as("seconds for 300 million powers").isGreaterThan(2 * cheap);
     }
 
+    /** A first build is timed on cold code. If its speed were learnt from that, later changes would be underestimated. */
+    @Test
+    void theClustersSpeedIsNotLearntFromTimedExpressions() {
+        loadScans();
+        String query = "SELECT depot, sum(round(%s, 2)) FROM scans GROUP BY 1";
+
+        double cheap = enlarged(query.formatted("1.01 + kg")).basis().stepsPerShard();
+        double costly = enlarged(query.formatted("power(1.01 + depot / 1000.0, kg / 365.0)"))
+                .basis()
+                .stepsPerShard();
+
+        assertThat(costly).isLessThan(1.5 * cheap);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -63,7 +63,7 @@ public record Estimate(
     /**
      * What the figures were worked out from, so that later estimates can learn from the outcome.
      *
-     * @param stepsPerShard the work, in units of reading one row; 0 if nothing is to be learnt
+     * @param stepsPerShard the work, in units of reading one row, without timed expressions; 0 if nothing is to be learnt
      * @param share the part of the time that was thought to be free for it
      * @param waitSeconds for epochs of writes, and for cold code to be compiled
      * @param diskBytes as counted for the fullest node, with no allowance
