@@ -136,6 +136,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A plain failover at the full rate took over 10 s](bug-failover-at-the-full-rate.md)
 - [A retained version passed `--max-disk`, and cached state passed `--max-memory`](bug-bounds-left-out-state.md)
 - [A scan of a join kept thousands of one key's long rows](bug-join-key-in-a-scan.md)
+- [A small node on many cores passed its `--memory`](bug-small-node-passes-its-memory.md)
 - [A short query still ended its node (siblings of H10)](bug-values-that-swell-when-printed.md)
 - [A1: a source's view was called fresh while it showed a part of the first copy](bug-source-fresh-too-early.md)
 - [After a wrong vouch, a replica of the lost history answered](bug-replicas-ahead-of-the-log.md)
