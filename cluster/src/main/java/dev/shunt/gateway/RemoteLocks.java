@@ -70,6 +70,11 @@ final class RemoteLocks {
         }
 
         @Override
+        public boolean areSupported() {
+            return supported;
+        }
+
+        @Override
         public void lock(StoreId table, List<byte[]> keys) {
             lock(written(table, keys));
             grantedAt = System.nanoTime();

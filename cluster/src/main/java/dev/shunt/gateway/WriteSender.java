@@ -104,8 +104,24 @@ final class WriteSender {
         return outcome instanceof Outcome.Conflict
                         && load.isEmpty()
                         && !counted.tables().isEmpty()
+                        && areUnchanged(reads, tables)
                 ? new Outcome.Recount()
                 : outcome;
+    }
+
+    /** Asks with an empty transaction. If a key that was read has been written, no recount can save the commit. */
+    private boolean areUnchanged(KeysRead reads, long[] tables) {
+        if (reads.tables().isEmpty()) {
+            return true;
+        }
+        var nothing = new Write(List.of(), List.of(), List.of(), Optional.empty());
+        try {
+            return deliver(nothing, new WritePart.Conditions(tables, reads, Optional.empty(), Optional.empty()))
+                    instanceof Outcome.Committed;
+        } catch (SqlException _) {
+            // Whatever became of this one, the client's own transaction has been refused.
+            return false;
+        }
     }
 
     /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */

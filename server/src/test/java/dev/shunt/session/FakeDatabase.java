@@ -87,6 +87,8 @@ public final class FakeDatabase implements Database {
     private Runnable beforeLookup = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
 
+    private volatile boolean hasLocks = true;
+
     public FakeDatabase(String tables) {
         define(tables);
         recent = catalog;
@@ -128,6 +130,10 @@ public final class FakeDatabase implements Database {
     }
 
     /** From now on locks must be renewed after each lookup, and this happens while that waits. */
+    public void withoutLocks() {
+        hasLocks = false;
+    }
+
     public void beforeRenewal(Runnable action) {
         renewal = () -> {
             action.run();
@@ -225,6 +231,11 @@ public final class FakeDatabase implements Database {
             @Override
             public long number() {
                 return 0;
+            }
+
+            @Override
+            public boolean areSupported() {
+                return hasLocks;
             }
 
             @Override
