@@ -20,6 +20,15 @@ After an epoch that took too long, the next eight grow by a tenth at most.
 After such a checkpoint a move may now owe as much as a failure. `leadersMoveBackThoughASaveTakesLongerThanWritersAreHeld` fails without that. In the simulation such a
 move showed writes after up to 5.9 s. With saves of 6 s, or 4.5 s and 40 writers, leaders stay until the writers ease off, as a move would owe too much.
 
+Two fixes for that were tried in the simulation, and neither was kept. Both applied only after a move had been refused.
+- Holds of 3 s were repeated, with half a second between them. Leaders moved with saves of up to 9 s. But with 20 writers each then waited over 10 s once, where none had.
+- For one checkpoint in six, every write was held until it had waited 3 s. Leaders moved in 22 of 32 mixes of saves and writers, but with 16 to 40 writers some waited over 10 s.
+
+A node that leads nothing costs only its share, so that is the smaller harm. `soTheyDoIfItTakesTwiceAsLong` is expected to fail, and `meanwhileWritersAreServedInTime` guards the other side.
+
+**A failover on an overloaded machine** is open too (`writesAppearInTimeThoughAFailoverMeetsAnOverloadedMachine`). The debt is counted in seconds of the processors that the nodes had.
+If other work then takes most of them, what has been acknowledged takes that much longer to replay. A lower bound would only move the factor at which that passes 10 s.
+
 **Writers were not served in turn (P10).** With 40 writers that offer more than the shards take, single writes waited 12 to 18 s, with these holds and without. `WriteIntake` turned a write away
 after 2 s, and when it is sent again it went to the back of the queue. It now keeps its place, and waits 5 s the next time. `manyWritersTakeTurns` fails without that.
 

@@ -34,15 +34,18 @@ public final class Canaries implements SpeedGauge {
     private static final int LARGE_ECHO_BYTES = 64 << 10;
 
     private final EventLoop loop;
+    private final Hardware hardware;
     private final Transport transport;
     private final Supplier<List<NodeId>> nodes;
     private final Canary processor;
     private final Canary disk;
     private final Canary network;
     private final MovingMedian processorTimes = new MovingMedian(TICKS_IN_WINDOW);
+    private final MovingMedian timesLessCollections = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian diskTimes = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian networkTimes = new MovingMedian(TICKS_IN_WINDOW);
     private Duration due;
+    private Duration collectionTime;
     private boolean computing;
     private volatile Optional<Resource> slowIn = Optional.empty();
     private Latencies latest = Latencies.NONE;
@@ -50,12 +53,14 @@ public final class Canaries implements SpeedGauge {
     /** {@code loop} should have nothing else to do. {@code nodes} gives the cluster's, and may include this one. */
     public Canaries(EventLoop loop, Hardware hardware, Transport transport, Supplier<List<NodeId>> nodes) {
         this.loop = loop;
+        this.hardware = hardware;
         this.transport = transport;
         this.nodes = nodes;
-        processor = new Canary(loop, hardware::compute);
+        processor = new Canary(loop, hardware::compute, hardware::collectionTime);
         disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
         network = new Canary(loop, this::echo);
         due = loop.now().plus(TICK);
+        collectionTime = hardware.collectionTime();
     }
 
     public void start() {
@@ -77,16 +82,34 @@ public final class Canaries implements SpeedGauge {
         return slowIn.equals(Optional.of(resource));
     }
 
-    /** A sample that comes late shows that the process was not running, and stands for those that were missed. */
+    /**
+     * A sample that comes late shows that the process was not running, and stands for those that were missed. Garbage
+     * collection comes of the node's own work, and would move with that. So it counts only if three samples in four show it.
+     */
     private synchronized void sample() {
-        Duration late = Collections.max(List.of(loop.since(due), Duration.ZERO));
-        for (long ticks = Math.min(1 + late.dividedBy(TICK), MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
-            processorTimes.add(processor.latency().plus(late));
-        }
+        Duration late = loop.since(due);
+        Duration total = hardware.collectionTime();
+        Duration collected = total.minus(collectionTime);
+        collectionTime = total;
+        // Short pauses that follow each other closely make no sample very late.
+        boolean mostlyCollected =
+                collected.multipliedBy(4).compareTo(late.plus(TICK).multipliedBy(3)) >= 0;
+        add(processorTimes, processor.latency().plus(mostlyCollected ? collected : Duration.ZERO), late);
+        add(timesLessCollections, processor.latencyLessExcused(), late.minus(collected));
         diskTimes.add(disk.latency());
         networkTimes.add(network.latency());
-        latest = new Latencies(processorTimes.micros(), diskTimes.micros(), networkTimes.micros());
+        latest = new Latencies(
+                Math.max(timesLessCollections.micros(), processorTimes.lowerQuartileMicros()),
+                diskTimes.micros(),
+                networkTimes.micros());
         due = loop.now().plus(TICK);
+    }
+
+    private static void add(MovingMedian times, Duration latency, Duration afterDue) {
+        Duration late = Collections.max(List.of(afterDue, Duration.ZERO));
+        for (long ticks = Math.min(1 + late.dividedBy(TICK), MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
+            times.add(latency.plus(late));
+        }
     }
 
     private void tick() {

@@ -2,6 +2,8 @@ package dev.shunt.health;
 
 import dev.shunt.loop.EventLoop;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -10,12 +12,21 @@ import java.util.function.Supplier;
 final class Canary {
     private final EventLoop loop;
     private final Supplier<CompletableFuture<?>> task;
+    private final Supplier<Duration> excused;
     private Optional<Duration> runningSince = Optional.empty();
+    private Duration excusedBefore = Duration.ZERO;
     private Duration lastTook = Duration.ZERO;
+    private Duration lastExcused = Duration.ZERO;
 
     Canary(EventLoop loop, Supplier<CompletableFuture<?>> task) {
+        this(loop, task, () -> Duration.ZERO);
+    }
+
+    /** {@code excused} is a running total of some of the time in which no task could run. */
+    Canary(EventLoop loop, Supplier<CompletableFuture<?>> task, Supplier<Duration> excused) {
         this.loop = loop;
         this.task = task;
+        this.excused = excused;
     }
 
     /** How long the last run took, or the present one has taken so far if that is longer. So one that hangs shows. */
@@ -26,15 +37,24 @@ final class Canary {
                 .orElse(lastTook);
     }
 
+    synchronized Duration latencyLessExcused() {
+        Duration soFar = runningSince
+                .map(since -> loop.since(since).minus(excused.get().minus(excusedBefore)))
+                .orElse(Duration.ZERO);
+        return Collections.max(List.of(soFar, lastTook.minus(lastExcused), Duration.ZERO));
+    }
+
     synchronized void runUnlessRunning() {
         if (runningSince.isEmpty()) {
             runningSince = Optional.of(loop.now());
+            excusedBefore = excused.get();
             loop.await(task.get(), _ -> ended(), _ -> ended());
         }
     }
 
     private synchronized void ended() {
         lastTook = loop.since(runningSince.orElseThrow());
+        lastExcused = excused.get().minus(excusedBefore);
         runningSince = Optional.empty();
     }
 }

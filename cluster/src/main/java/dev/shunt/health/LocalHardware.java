@@ -3,10 +3,14 @@ package dev.shunt.health;
 import dev.shunt.loop.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,6 +25,11 @@ public final class LocalHardware implements Hardware {
 
     /** About five seconds of canaries. */
     private static final int FAILURES_THAT_CONDEMN = 20;
+
+    /** Those that are named for cycles count the time in which the process runs too. */
+    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toList();
 
     private final Path file;
     private final Consumer<IOException> onFailedDisk;
@@ -41,6 +50,13 @@ public final class LocalHardware implements Hardware {
     @Override
     public CompletableFuture<?> flush(int bytes) {
         return CompletableFuture.runAsync(() -> write(bytes), threads);
+    }
+
+    @Override
+    public Duration collectionTime() {
+        return Duration.ofMillis(collectors.stream()
+                .mapToLong(collector -> Math.max(0, collector.getCollectionTime()))
+                .sum());
     }
 
     private static long shuffleBits() {

@@ -18,8 +18,16 @@ final class MovingMedian {
     }
 
     long micros() {
+        return ranked(micros.length / 2);
+    }
+
+    long lowerQuartileMicros() {
+        return ranked(micros.length / 4);
+    }
+
+    private long ranked(int place) {
         long[] sorted = micros.clone();
         Arrays.sort(sorted);
-        return sorted[sorted.length / 2];
+        return sorted[place];
     }
 }

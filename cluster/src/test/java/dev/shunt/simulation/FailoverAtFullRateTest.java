@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writers offer more than the shards can take, and saving is slow. So all that may be owed at a failover is owed. */
 class FailoverAtFullRateTest {
@@ -103,6 +104,53 @@ class FailoverAtFullRateTest {
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "P50: so much is computed while a save takes 6 s that leaders never move back",
+            withExceptions = AssertionError.class)
+    void soTheyDoIfItTakesTwiceAsLong() {
+        cluster.crash(victim);
+        world.runFor(ofSeconds(10));
+        saturate(ofSeconds(6));
+        world.runFor(ofSeconds(15));
+        cluster.revive(victim);
+
+        world.runFor(PATIENCE);
+
+        assertThat(cluster.state().generation().leaders()).contains(victim);
+    }
+
+    /** Holding writers for longer would let the leaders move, and break this. */
+    @Test
+    void meanwhileWritersAreServedInTime() {
+        cluster.crash(victim);
+        world.runFor(ofSeconds(10));
+        saturate(ofSeconds(6));
+        IntStream.range(1, 20).forEach(writer -> write(writer * ROWS_A_WRITE));
+        world.runFor(ofSeconds(15));
+        cluster.revive(victim);
+
+        world.runFor(PATIENCE);
+
+        assertThat(overdueWrites).isZero();
+    }
+
+    /** Epochs are sized for the processors that the nodes had, and all that is owed takes that much longer to replay. */
+    @Test
+    @ExpectedToFail(
+            value = "P3: a failover takes over ten seconds if other work takes most of every node's processors",
+            withExceptions = AssertionError.class)
+    void writesAppearInTimeThoughAFailoverMeetsAnOverloadedMachine() {
+        saturate();
+        world.runFor(ofSeconds(15));
+
+        charge(SAVING, 4);
+        cluster.pause(victim);
+        world.runFor(ofMinutes(1));
+
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
     /** In turn, none would wait for much over six seconds. Who is passed over depends on how the retries fall into step. */
     @Test
     void manyWritersTakeTurns() {
@@ -123,14 +171,19 @@ class FailoverAtFullRateTest {
     }
 
     private void saturate(Duration saving) {
+        charge(saving, 1);
+        write(0);
+    }
+
+    private void charge(Duration saving, int timesSlower) {
         cluster.network.chargeFor(request -> switch (request) {
             case ToWorker.RunEpoch epoch ->
                 ofSeconds(epoch.writes().stream().mapToLong(Portion::rows).sum())
+                        .multipliedBy(timesSlower)
                         .dividedBy(ROWS_A_SECOND / 2);
             case ToWorker.AwaitCheckpoint _ -> saving;
             default -> Duration.ZERO;
         });
-        write(0);
     }
 
     private void write(int first) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -82,6 +83,34 @@ class OneNodeSlowTest {
 
         assertThat(cluster.state().generation().number()).isEqualTo(generation);
         assertThat(cluster.log.term()).isEqualTo(term);
+    }
+
+    /** A busy node's collector can take half its time. Its shards would only make those of the others take longer. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, 150, false",
+        "300, 400, false",
+        "800, 1000, false",
+        "1700, 2300, false",
+        "300, 20, true",
+        "1900, 60, true"
+    })
+    void garbageCollectionMakesANodeSlowOnlyIfItLeavesLittleTime(int pauseMillis, int runningMillis, boolean slow) {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        long generation = cluster.state().generation().number();
+
+        for (int at = 0; at < 30_000; at += pauseMillis + runningMillis) {
+            rehearsal.world.after(
+                    Duration.ofMillis(at),
+                    () -> cluster.member(victim).process().collectGarbage(Duration.ofMillis(pauseMillis)));
+        }
+        rehearsal.world.runFor(ofSeconds(slow ? 6 : 30));
+
+        assertThat(cluster.state().generation().leaders().contains(victim)).isNotEqualTo(slow);
+        assertThat(cluster.state().generation().number()).isEqualTo(slow ? generation + 1 : generation);
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
     }
 
     @Test

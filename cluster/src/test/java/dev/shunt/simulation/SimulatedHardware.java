@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import dev.shunt.health.Hardware;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.NodeProcess;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -12,8 +13,10 @@ import java.util.concurrent.Executor;
 final class SimulatedHardware implements Hardware {
     private final Executor processor;
     private final Executor disk;
+    private final NodeProcess process;
 
     SimulatedHardware(NodeProcess process, SimulatedDisk disk) {
+        this.process = process;
         processor = process.newPool(ofMillis(10));
         var thread = process.newThread();
         this.disk = task -> thread.schedule(disk.delay().plusMillis(2), task);
@@ -27,5 +30,10 @@ final class SimulatedHardware implements Hardware {
     @Override
     public CompletableFuture<?> flush(int bytes) {
         return CompletableFuture.runAsync(() -> {}, disk);
+    }
+
+    @Override
+    public Duration collectionTime() {
+        return process.collectionTime();
     }
 }

@@ -18,6 +18,8 @@ public final class NodeProcess {
     private boolean paused;
     private Duration taskDelay = Duration.ZERO;
 
+    private Duration collectionTime = Duration.ZERO;
+
     public NodeProcess(World world, NodeId node, long incarnation) {
         this.world = world;
         this.node = node;
@@ -66,6 +68,16 @@ public final class NodeProcess {
 
     public void kill() {
         death.complete(null);
+    }
+
+    /** Stops all its threads for so long. */
+    public void collectGarbage(Duration time) {
+        world.after(time, () -> collectionTime = collectionTime.plus(time));
+        threads().forEach(thread -> thread.stall(time));
+    }
+
+    public Duration collectionTime() {
+        return collectionTime;
     }
 
     public void pause() {
