@@ -32,8 +32,30 @@ and more cores would have had them refused. Their estimates had the cluster busy
 
 **A bug in the fix.** On a machine with four times more work than cores, one change was put at 513 s where its like took 8 to 74 s, and under `--cpu-share` the estimate sets
 the pace. The likely cause is that expressions were timed by the wall clock, so that one wait for a core passed for their cost. They are now timed by the thread's processor time.
-`ThreadLoopTest` holds that clock; no test shows the overestimate. A change under a share is still slower than before the timing, as its expressions now count against the share.
+`ThreadLoopTest` holds that clock.
 
 **Another.** On `parcels` at 20M rows the first build was timed on cold code, put at 46 to 67 s, and took 19. From that the cluster learnt a speed that was far too high,
 so later changes were put at a fifth to a third of their time, and one passed its bound. Speed is now learnt from the counted steps alone, and timed expressions come on top.
 `KnownBudgetBugsTest.theClustersSpeedIsNotLearntFromTimedExpressions` fails without that. The cost is estimates that err on the long side.
+
+## Cold code
+Neither of those mended the cause of both: a small estimate timed each batch once, in the interpreter. In a new process the first build of `parcels` was put at 63 s, against
+38 s once warm and 34 s untimed, and the promise check's join at 2.7 s against 1.0 s. Under a share such an error is the pace. Now:
+- Only calls that are computed row by row are timed. Every call is counted at 2 ns, which covers the kernels.
+- Timing goes on for 30,000 rows, or a tenth of those in question, so that the code has been compiled. It stops at once if there is nothing left to charge.
+- A change that is mostly expressions teaches nothing. Learning from its counted steps alone took the time of the expressions for the cluster's slowness: after one whose
+  expressions took 30 times the rest, the next such change would have been put at up to 30 times its time, and paced so.
+
+The same two are now put at 39 s and 1.0 s in a new process. `ExpressionCostsTest` has each point, with clocks that play cold code. An estimate of a large change with many
+such calls takes up to half a second longer. Expressions that really are costly still slow a change under a share, as they must.
+
+## Upkeep of what is replaced
+The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the
+command line retains the old version, so nothing went away unless an older one was still retained: on a saturated cluster, parcels' 05, 06 and 11 were refused if applied alone.
+
+`FreedUpkeep` now counts the freed state as if it were being added, by the same model and from the same samples, and without what is retained. The rule holds if the new
+state takes over four times that. For the changes of `parcels` and `larkspur` the ratio is at most 1.4. If the freed state reads stores that were not sampled, the change is spared.
+Tests: `KnownBudgetBugsTest.soIsOneThatAlsoFreesALittle` and `norBecauseTheOldStateIsRetainedForAWhile`.
+
+What remains is a smaller difference, and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
+is to refuse those three changes. `--retain 0` ends it at the swap.

@@ -2,7 +2,6 @@ package dev.shunt.estimate;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.ExpressionTimer;
@@ -14,10 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns the count of a plan's work into seconds and bytes. */
@@ -45,6 +42,9 @@ public final class CostModel {
 
     private static final double EPOCHS_OF_A_STAGE = 0.5;
 
+    /** New state that takes so many times the upkeep of the old is costlier by more than samples are off. */
+    private static final double CLEARLY_COSTLIER = 4;
+
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
     /** The whole migration's, as expected; {@code leastShare} is that of its bound. */
@@ -57,6 +57,7 @@ public final class CostModel {
     private final Footprint footprint;
     private final WorkCount count;
     private final Optional<WorkCount> wayBack;
+    private final FreedUpkeep freedUpkeep;
     private final int shards;
 
     public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget, ExpressionTimer timer) {
@@ -68,6 +69,7 @@ public final class CostModel {
                         observed.shape().shardCount(),
                         observed.shape().staying().size()),
                 scope.wayBack().map(back -> new WorkCount(back, observed, budget, timer)),
+                new FreedUpkeep(scope, plan.next(), observed, timer),
                 observed,
                 speed,
                 budget.cpuShare().orElse(1.0));
@@ -77,6 +79,7 @@ public final class CostModel {
             Plan plan,
             Footprint footprint,
             Optional<WorkCount> wayBack,
+            FreedUpkeep freedUpkeep,
             Observations observed,
             Speed speed,
             double cpuShare) {
@@ -85,22 +88,23 @@ public final class CostModel {
         this.speed = speed;
         this.cpuShare = cpuShare;
         this.wayBack = wayBack;
+        this.freedUpkeep = freedUpkeep;
         this.footprint = footprint;
         count = footprint.count();
         shards = footprint.shards();
     }
 
     CostModel withShare(double share) {
-        return new CostModel(plan, footprint, wayBack, observed, speed, share);
+        return new CostModel(plan, footprint, wayBack, freedUpkeep, observed, speed, share);
     }
 
     /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
     CostModel withNodes(int more) {
-        return new CostModel(plan, footprint.on(more), wayBack, observed, speed, cpuShare);
+        return new CostModel(plan, footprint.on(more), wayBack, freedUpkeep, observed, speed, cpuShare);
     }
 
     CostModel retainingNothing() {
-        return new CostModel(plan, footprint.retainingNothing(), wayBack, observed, speed, cpuShare);
+        return new CostModel(plan, footprint.retainingNothing(), wayBack, freedUpkeep, observed, speed, cpuShare);
     }
 
     /** The scans that would bound what the samples cannot. With their results the model is to be made again. */
@@ -115,8 +119,9 @@ public final class CostModel {
         return observed;
     }
 
-    static double upperSeconds(double seconds, Speed speed) {
-        return seconds * speed.doubt() + FAILOVER_SECONDS;
+    /** {@code epochSeconds} of them are waits for epochs. Those have been measured, so a new cluster doubts them no more than an old one. */
+    static double upperSeconds(double seconds, double epochSeconds, Speed speed) {
+        return (seconds - epochSeconds) * speed.doubt() + epochSeconds * Speed.LEAST_DOUBT + FAILOVER_SECONDS;
     }
 
     /** Whether forks take most of the work, and change most of their rows. A second copy may then write far fewer. */
@@ -151,11 +156,10 @@ public final class CostModel {
                         + sum(count.fills().values(), this::waitForHotScan))
                 / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
-        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds()
-                + Math.max(0, count.stages() - 1)
-                        * (STAGE_SECONDS
-                                + EPOCHS_OF_A_STAGE * observed.traffic().epochSeconds())
-                + speed.warmUpSeconds(workSeconds);
+        int laterStages = Math.max(0, count.stages() - 1);
+        double epochSeconds = (EPOCHS_OF_WAITING + laterStages * EPOCHS_OF_A_STAGE)
+                * observed.traffic().epochSeconds();
+        double waitSeconds = epochSeconds + laterStages * STAGE_SECONDS + speed.warmUpSeconds(workSeconds);
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         // Fills give way to writes, so near saturation a few more writes slow them many times over.
         double leastShare = Math.min(share, Pacing.shareInABurst(writeEpochWith(upkeep - freed)));
@@ -164,12 +168,10 @@ public final class CostModel {
 
         double leastUpkeep = count.total(work -> work.leastUpkeepSteps) / shards / bestStepsPerSecond();
 
-        // Timing errs on the long side, most of all on cold code, which must not make the cluster seem fast.
-        double countedSteps = stepsPerShard - count.total(work -> work.timedSteps) / shards;
         var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
-                upperSeconds(slowSeconds, speed),
+                upperSeconds(slowSeconds, epochSeconds, speed),
                 (long) count.fills().values().stream()
                         .mapToDouble(ExpectedContents.Supply::entriesRead)
                         .sum(),
@@ -177,8 +179,8 @@ public final class CostModel {
                 footprint.diskBound(slowSeconds, speed.diskDoubt()),
                 (long) footprint.memoryBound(seconds, workSeconds),
                 upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
-                new Estimate.Basis(
-                        share < spare ? 0 : countedSteps, share, waitSeconds, (long) footprint.diskBytes(seconds)),
+                new Estimate.Basis(share < spare ? 0 : stepsToLearnFrom(stepsPerShard), share, waitSeconds, (long)
+                        footprint.diskBytes(seconds)),
                 tables(new Timing(seconds, workSeconds, share, leastShare)));
         Pacing pacing = pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty());
         return new Forecast(
@@ -192,11 +194,26 @@ public final class CostModel {
                 wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
     }
 
+    /**
+     * Timing errs on the long side, which must not make the cluster seem fast, so only counted steps are learnt from. Where
+     * expressions are most of the work, their time would make it seem slow, and then nothing is.
+     */
+    private double stepsToLearnFrom(double stepsPerShard) {
+        double timed = count.total(work -> work.timedSteps) / shards;
+        return 2 * timed > stepsPerShard ? 0 : stepsPerShard - timed;
+    }
+
     /** The bound on rolling a rebuild back. That keeps the pace of the way there, which has allowed for the failover. */
     private double secondsBack(WorkCount back, Pacing pacing) {
         Plan restoration = plan.rebuild().orElseThrow().restoration();
         var model = new CostModel(
-                restoration, new Footprint(back, 0, shards, footprint.nodes()), Optional.empty(), observed, speed, 1);
+                restoration,
+                new Footprint(back, 0, shards, footprint.nodes()),
+                Optional.empty(),
+                freedUpkeep,
+                observed,
+                speed,
+                1);
         double rowsPerShard = sum(new FanOut(back).scans(), FanOut.Scan::charge) / shards;
         double heldBack = pacing.allowedRowsPerSecond()
                 .map(allowed -> rowsPerShard / allowed)
@@ -205,20 +222,22 @@ public final class CostModel {
     }
 
     /**
-     * If epochs grew as long as they may. State that replaces other state may well cost no more than that did, and samples
-     * cannot tell the difference, so only a change that frees nothing is counted on top of the present load.
+     * If epochs grew as long as they may, and once the old version is no longer retained. State that replaces other state may well
+     * cost no more than that did, so it is counted on top of the present load only if it is clearly costlier.
      */
     private double leastLoadAfter(double leastUpkeep) {
-        if (rowsPerSecondOutside(fed(plan.next().dataflow())) > 0) {
-            return leastUpkeep;
-        }
         Observations.Traffic traffic = observed.traffic();
         double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
-        return traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
+        double onTop = traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
+        if (onTop <= 1) {
+            return leastUpkeep;
+        }
+        double freed = freedUpkeep.steps() / shards / bestStepsPerSecond();
+        return leastUpkeep > CLEARLY_COSTLIER * freed ? onTop - freed : leastUpkeep;
     }
 
     private double loadThatIsKept() {
-        double freedRows = rowsPerSecondOutside(fed(plan.next().dataflow()));
+        double freedRows = observed.traffic().rowsPerSecondOutside(plan.next().dataflow());
         return observed.traffic().load()
                 * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond()));
     }
@@ -231,23 +250,8 @@ public final class CostModel {
 
     /** The part of the cluster that a rebuild frees by stopping stores, and may use on top of its own share. */
     private double freedShare() {
-        double rows = plan.rebuild().isEmpty() ? 0 : rowsPerSecondOutside(fed(plan.transition()));
+        double rows = plan.rebuild().isEmpty() ? 0 : observed.traffic().rowsPerSecondOutside(plan.transition());
         return Math.min(secondsFor(Steps.of(rows, rows)), observed.traffic().load());
-    }
-
-    private static Set<StoreId> fed(Dataflow dataflow) {
-        return dataflow.stores().stream()
-                .filter(store -> !(store instanceof Store.Derived derived
-                        && derived.inputs().isEmpty()))
-                .map(Store::id)
-                .collect(Collectors.toSet());
-    }
-
-    private double rowsPerSecondOutside(Set<StoreId> stores) {
-        return observed.traffic().rowsPerSecond().entrySet().stream()
-                .filter(store -> !stores.contains(store.getKey()))
-                .mapToDouble(Map.Entry::getValue)
-                .sum();
     }
 
     /** For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. */

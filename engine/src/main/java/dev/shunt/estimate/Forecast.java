@@ -11,7 +11,7 @@ import java.util.List;
  * @param peakBytes the extra disk that the fullest node is expected to need at most, with what is spilled and saved on the way
  * @param spillBytes the part of that which is spilled
  * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
- * @param leastLoadAfter the part of the time that the present writes would take under the new graph, on that day
+ * @param leastLoadAfter the part of the time that the present writes would take under the new graph, on that day, if that is too much
  * @param secondsBack the bound on rolling a rebuild back, which its views would wait for too; 0 for any other change
  */
 public record Forecast(
@@ -58,7 +58,7 @@ public record Forecast(
         double seconds = speed.overheadSeconds();
         return of(new Estimate(
                 seconds,
-                CostModel.upperSeconds(seconds, speed),
+                CostModel.upperSeconds(seconds, 0, speed),
                 0,
                 0,
                 0,

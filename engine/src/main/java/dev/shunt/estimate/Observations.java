@@ -1,5 +1,7 @@
 package dev.shunt.estimate;
 
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.KeyHistogram;
@@ -8,6 +10,8 @@ import dev.shunt.topology.ClusterShape;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the cluster is like at the moment.
@@ -43,6 +47,19 @@ public record Observations(
         double allRowsPerSecond() {
             return rowsPerSecond.values().stream()
                     .mapToDouble(Double::doubleValue)
+                    .sum();
+        }
+
+        /** Those of the stores that this dataflow does not keep fresh. */
+        double rowsPerSecondOutside(Dataflow dataflow) {
+            Set<StoreId> fed = dataflow.stores().stream()
+                    .filter(store -> !(store instanceof Store.Derived derived
+                            && derived.inputs().isEmpty()))
+                    .map(Store::id)
+                    .collect(Collectors.toSet());
+            return rowsPerSecond.entrySet().stream()
+                    .filter(store -> !fed.contains(store.getKey()))
+                    .mapToDouble(Map.Entry::getValue)
                     .sum();
         }
 

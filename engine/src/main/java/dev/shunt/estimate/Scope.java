@@ -24,6 +24,7 @@ public final class Scope {
 
     private static final int ROWS_OF_A_CLOSE_LOOK = 100_000;
 
+    private final Dataflow liveDataflow;
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
     private final List<Store> inOrder;
@@ -54,6 +55,7 @@ public final class Scope {
 
     private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack) {
         this.wayBack = wayBack;
+        liveDataflow = live;
         this.live = live.storesById();
         stores = transition.storesById();
         inOrder = Lists.concatenate(live.stores(), transition.stores());
@@ -93,6 +95,13 @@ public final class Scope {
     /** The work of rolling a rebuild back. */
     Optional<Scope> wayBack() {
         return wayBack;
+    }
+
+    /** The work of adding what the live dataflow has and {@code next} lacks, whose upkeep is what the change saves. */
+    Scope ofWhatIsFreedBy(Dataflow next) {
+        List<Store> kept =
+                next.stores().stream().filter(store -> isLive(store.id())).toList();
+        return new Scope(new Dataflow(kept), liveDataflow);
     }
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */

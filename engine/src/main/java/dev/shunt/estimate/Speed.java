@@ -17,7 +17,7 @@ import java.util.List;
 public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
     static final Speed FIRST_GUESS = new Speed(2_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
 
-    private static final double LEAST_DOUBT = 3;
+    static final double LEAST_DOUBT = 3;
 
     /** While it is cold, work takes this many times its own time on top. */
     private static final double COLD_PER_WORK = 1.5;

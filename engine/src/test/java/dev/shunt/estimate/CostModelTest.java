@@ -173,7 +173,7 @@ class CostModelTest {
     private double allowanceBeyondTheDoubt(Plan plan, double epochSeconds) {
         Estimate estimate = rig.forecast(plan, new Observations.Traffic(1, epochSeconds, Map.of()), Budget.UNLIMITED)
                 .estimate();
-        return estimate.upperSeconds() - CostModel.upperSeconds(estimate.seconds(), Speed.FIRST_GUESS);
+        return estimate.upperSeconds() - CostModel.upperSeconds(estimate.seconds(), epochSeconds, Speed.FIRST_GUESS);
     }
 
     @Test

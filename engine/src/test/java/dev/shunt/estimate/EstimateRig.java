@@ -80,7 +80,11 @@ public final class EstimateRig implements AutoCloseable {
 
     /** As if every stored row stood for so many. Only here are expressions timed. */
     Forecast forecastEnlarged(Plan plan, int times) {
-        return enlargedForecast(engine, live.dataflow(), plan, times, System::nanoTime);
+        return forecastEnlarged(plan, times, Budget.UNLIMITED, System::nanoTime);
+    }
+
+    Forecast forecastEnlarged(Plan plan, int times, Budget budget, LongSupplier clock) {
+        return enlargedForecast(engine, live.dataflow(), plan, times, budget, clock);
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
@@ -118,16 +122,16 @@ public final class EstimateRig implements AutoCloseable {
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
     public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
-        return enlargedForecast(engine, live, plan, times, () -> 0).estimate();
+        return enlargedForecast(engine, live, plan, times, Budget.UNLIMITED, () -> 0)
+                .estimate();
     }
 
     private static Forecast enlargedForecast(
-            EngineRig engine, Dataflow live, Plan plan, int times, LongSupplier clock) {
+            EngineRig engine, Dataflow live, Plan plan, int times, Budget budget, LongSupplier clock) {
         var scope = new Scope(live, plan);
         Observations observed =
                 observe(engine, plan, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
-        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(clock))
-                .forecast();
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(clock)).forecast();
     }
 
     private static Observations observe(

@@ -7,6 +7,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -245,9 +246,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A change that replaces state by costlier state is admitted, though writers then have to wait",
-            withExceptions = AssertionError.class)
     void soIsOneThatAlsoFreesALittle() {
         loadScans();
         rig.migrate(rig.plan(with("SELECT count(*) FROM scans")));
@@ -296,6 +294,62 @@ class KnownBudgetBugsTest {
         Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
 
         assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    /** The command line retains the old version unless it is told not to. */
+    @Test
+    void norBecauseTheOldStateIsRetainedForAWhile() {
+        assertThat(Judge.objections(replacingOnABusyCluster(), Budget.UNLIMITED, MUCH_DISK))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An admitted change holds writers back while both versions are kept fresh",
+            withExceptions = AssertionError.class)
+    void writersAreNotHeldBackWhileBothVersionsAreFresh() {
+        Forecast forecast = replacingOnABusyCluster();
+
+        if (Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK).isEmpty()) {
+            assertThat(forecast.estimate().upkeep().loadAfter()).isLessThanOrEqualTo(1);
+        }
+    }
+
+    private Forecast replacingOnABusyCluster() {
+        loadScans();
+        rig.migrate(rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1")));
+        Plan plan = rig.plan(
+                with("SELECT parcel + 1, sum(kg) FROM scans GROUP BY 1"),
+                new PlanOptions(true, false, false, Optional.empty(), 300_000));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, store -> store.equals(scans) ? 700_000.0 : 10_000.0));
+        return rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
+    }
+
+    /** On a machine that is short of processors an epoch takes this long, and such a change takes 2 s. */
+    @Test
+    void aSmallRebuildOnANewClusterFitsItsWindowThoughEpochsAreSlow() {
+        assertThat(objectionsToASmallRebuild(0.5)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A4: the bound of a change that takes 2 s passes a window of 15 s if epochs take a second",
+            withExceptions = AssertionError.class)
+    void evenIfTheyTakeASecond() {
+        assertThat(objectionsToASmallRebuild(1)).isEmpty();
+    }
+
+    private List<Judge.Objection> objectionsToASmallRebuild(double epochSeconds) {
+        rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
+        rig.migrate(rig.plan(with("SELECT depot, count(*) FROM audits GROUP BY 1")));
+        Plan rebuild = rig.plan(
+                with("SELECT score, count(*) FROM audits GROUP BY 1"),
+                new PlanOptions(false, true, false, Optional.empty()));
+        var window = new Budget(Optional.of(15_000L), Optional.empty(), Optional.empty(), Optional.empty());
+        Forecast forecast = rig.forecast(rebuild, new Observations.Traffic(0.9, epochSeconds, Map.of()), window);
+        return Judge.objections(forecast, window, MUCH_DISK);
     }
 
     private void loadScans() {

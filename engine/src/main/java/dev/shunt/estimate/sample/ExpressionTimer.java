@@ -11,17 +11,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Times expressions on sampled rows, in batches as a backfill computes them. Cold code, a collection or a busy processor only
  * ever add time. So each batch is timed again and again, for as long as the answer is worth, and its shortest time counts.
+ * Only what is computed row by row is timed. Kernels are counted, as cold ones take a hundred times what they soon will.
  */
 public final class ExpressionTimer {
     private static final int ROWS_OF_A_BATCH = 128;
 
     /** Of the time that all the rows in question seem to take, this part may go into finding out. */
     private static final double PART_FOR_TIMING = 0.005;
+
+    /** For each row, and each call, whether or not it has a kernel. */
+    private static final double NANOS_OF_A_CALL = 2;
+
+    /** After so many rows the code has been compiled. */
+    private static final double ROWS_TO_WARM_UP = 30_000;
+
+    /** No more than this part of the rows in question is spent on that. */
+    private static final double PART_FOR_WARMING_UP = 0.1;
 
     private static final long MOST_NANOS_AT_ONCE = 250_000_000;
 
@@ -35,7 +46,7 @@ public final class ExpressionTimer {
         }
     }
 
-    private record Compiled(VectorEvaluator filter, List<VectorEvaluator> columns) {}
+    private record Compiled(VectorEvaluator filter, List<VectorEvaluator> columns, long calls) {}
 
     /** Some rows from all over a sample, and the shortest time that each of the formulas has taken on them. */
     private static final class Trial {
@@ -55,12 +66,17 @@ public final class ExpressionTimer {
                 columns.put(column, Vectors.of(values, values.length));
             }
         }
+
+        boolean tookNoTime() {
+            return Arrays.stream(nanos).allMatch(each -> each == 0);
+        }
     }
 
     private final LongSupplier clock;
     private long spent;
+    private long metered;
 
-    /** {@code clock} gives nanoseconds. If it stands still, every expression is free. */
+    /** {@code clock} gives nanoseconds. If it stands still, calls are only counted. */
     public ExpressionTimer(LongSupplier clock) {
         this.clock = clock;
     }
@@ -74,28 +90,43 @@ public final class ExpressionTimer {
         if (sample.rows().isEmpty() || formulas.stream().noneMatch(Formulas::callsAnything)) {
             return new double[formulas.size()];
         }
-        var compiler = new VectorCompiler();
-        List<Compiled> compiled = formulas.stream()
-                .map(each -> new Compiled(
-                        compiler.compile(each.filter),
-                        each.columns.stream().map(compiler::compile).toList()))
-                .toList();
+        var compiler = new VectorCompiler(this::meter);
+        List<Compiled> compiled =
+                formulas.stream().map(each -> compile(each, compiler)).toList();
+        double warmUpRows = Math.min(ROWS_TO_WARM_UP, PART_FOR_WARMING_UP * rowsInQuestion);
         List<Trial> trials = trials(sample, formulas.size());
         long start = clock.getAsLong();
         for (int runs = 1; ; runs++) {
             Trial trial = trials.get((runs - 1) % trials.size());
             // Under a limit of its own, as long values are let go after each batch.
             var _ = SampleLimit.call(() -> run(trial, compiled));
-            double[] nanos = mean(trials.subList(0, Math.min(runs, trials.size())), formulas);
+            double[] nanos = mean(trials.subList(0, Math.min(runs, trials.size())), formulas, compiled);
             long took = clock.getAsLong() - start;
-            double worth =
-                    PART_FOR_TIMING * rowsInQuestion * Arrays.stream(nanos).sum();
-            boolean settled = runs >= trials.size() && (took >= worth || spent + took > MOST_NANOS);
+            double inAll = Arrays.stream(nanos).sum();
+            boolean hasNothingToGain = inAll == 0 || trials.stream().allMatch(Trial::tookNoTime);
+            boolean isSure =
+                    took >= PART_FOR_TIMING * rowsInQuestion * inAll && (double) runs * ROWS_OF_A_BATCH >= warmUpRows;
+            boolean settled = runs >= trials.size() && (hasNothingToGain || isSure || spent + took > MOST_NANOS);
             if (settled || took > MOST_NANOS_AT_ONCE) {
                 spent += took;
                 return nanos;
             }
         }
+    }
+
+    private static Compiled compile(Formulas formulas, VectorCompiler compiler) {
+        long earlier = compiler.calls();
+        VectorEvaluator filter = compiler.compile(formulas.filter);
+        List<VectorEvaluator> columns =
+                formulas.columns.stream().map(compiler::compile).toList();
+        return new Compiled(filter, columns, compiler.calls() - earlier);
+    }
+
+    private Vector meter(Supplier<Vector> call) {
+        long start = clock.getAsLong();
+        Vector result = call.get();
+        metered += clock.getAsLong() - start;
+        return result;
     }
 
     private static List<Trial> trials(Sample sample, int formulas) {
@@ -113,22 +144,23 @@ public final class ExpressionTimer {
     private Trial run(Trial trial, List<Compiled> compiled) {
         Batch batch = Batch.of(trial.rows.size(), trial.columns::get);
         for (int index = 0; index < compiled.size(); index++) {
-            long start = clock.getAsLong();
+            metered = 0;
             Batch passed = batch.where(compiled.get(index).filter.evaluate(batch));
             if (passed.size() > 0) {
                 compiled.get(index).columns.forEach(column -> column.evaluate(passed));
             }
-            trial.nanos[index] = Math.min(trial.nanos[index], clock.getAsLong() - start);
+            trial.nanos[index] = Math.min(trial.nanos[index], metered);
         }
         return trial;
     }
 
-    private static double[] mean(List<Trial> trials, List<Formulas> formulas) {
+    private static double[] mean(List<Trial> trials, List<Formulas> formulas, List<Compiled> compiled) {
         double rows = trials.stream().mapToInt(trial -> trial.rows.size()).sum();
         return IntStream.range(0, formulas.size())
                 .mapToDouble(index -> Math.max(
                         0,
                         trials.stream().mapToLong(trial -> trial.nanos[index]).sum() / rows
+                                + NANOS_OF_A_CALL * compiled.get(index).calls
                                 - formulas.get(index).freeNanos))
                 .toArray();
     }

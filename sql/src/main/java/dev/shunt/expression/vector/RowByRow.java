@@ -18,10 +18,12 @@ import java.util.List;
 final class RowByRow implements VectorEvaluator {
     private final List<VectorEvaluator> inputs;
     private final Evaluator evaluator;
+    private final VectorCompiler.Meter meter;
 
     /** The columns of {@code expression} are the inputs' results. */
-    private RowByRow(Expression expression, List<VectorEvaluator> inputs) {
+    private RowByRow(Expression expression, List<VectorEvaluator> inputs, VectorCompiler.Meter meter) {
         this.inputs = inputs;
+        this.meter = meter;
         this.evaluator = Evaluator.lenient(expression);
     }
 
@@ -41,19 +43,20 @@ final class RowByRow implements VectorEvaluator {
                 : part instanceof Expression.Column && part.type().kind().textual();
     }
 
-    static RowByRow whole(Call call) {
+    static RowByRow whole(Call call, VectorCompiler.Meter meter) {
         int[] columns = Expressions.columns(call).stream().toArray();
         return new RowByRow(
                 Expressions.remap(call, column -> Arrays.binarySearch(columns, column)),
                 Arrays.stream(columns)
                         .<VectorEvaluator>mapToObj(column -> batch -> batch.column(column))
-                        .toList());
+                        .toList(),
+                meter);
     }
 
     /** Takes only the call itself row by row, and its arguments as vectors. */
-    static RowByRow outermost(Call call, VectorCompiler compiler) {
+    static RowByRow outermost(Call call, VectorCompiler compiler, VectorCompiler.Meter meter) {
         var inputs = new ArrayList<VectorEvaluator>();
-        return new RowByRow(overInputs(call, inputs, compiler), inputs);
+        return new RowByRow(overInputs(call, inputs, compiler), inputs, meter);
     }
 
     /** A quotient stays under its ROUND, as the row evaluator then spares itself the digits that are rounded away. */
@@ -78,6 +81,10 @@ final class RowByRow implements VectorEvaluator {
     public Vector evaluate(Batch batch) {
         var columns = new Vector[inputs.size()];
         Arrays.setAll(columns, input -> inputs.get(input).evaluate(batch));
+        return meter.run(() -> compute(columns, batch));
+    }
+
+    private Vector compute(Vector[] columns, Batch batch) {
         var row = new Object[columns.length];
         if (columns.length == 1
                 && columns[0] instanceof Vector.Coded(Object[] dictionary, int[] codes)

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Compiles expressions over the same rows. A call that appears several times among them is computed once for each batch.
@@ -17,6 +18,25 @@ import java.util.function.Function;
  */
 public final class VectorCompiler {
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
+    private final Meter meter;
+
+    /** Runs each call that is computed row by row, once its arguments are there. */
+    public interface Meter {
+        Vector run(Supplier<Vector> call);
+    }
+
+    public VectorCompiler() {
+        this(Supplier::get);
+    }
+
+    public VectorCompiler(Meter meter) {
+        this.meter = meter;
+    }
+
+    /** How many different calls have been compiled. */
+    public long calls() {
+        return compiled.keySet().stream().filter(Call.class::isInstance).count();
+    }
 
     public VectorEvaluator compile(Expression expression) {
         VectorEvaluator evaluator = compiled.get(expression);
@@ -41,9 +61,9 @@ public final class VectorCompiler {
 
     private VectorEvaluator compileCall(Call call) {
         if (RowByRow.mustTakeWhole(call)) {
-            return RowByRow.whole(call);
+            return RowByRow.whole(call, meter);
         }
-        VectorEvaluator byRow = RowByRow.outermost(call, this);
+        VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
         Kernel kernel = Kernel.of(call);
         if (kernel == null) {
             return byRow;

@@ -1,0 +1,107 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.shunt.change.Budget;
+import dev.shunt.planner.Plan;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the timing of expressions does to an estimate, by clocks that play cold code and costly calls. */
+class ExpressionCostsTest {
+    private static final String SCANS =
+            "CREATE TABLE scans (id BIGINT PRIMARY KEY, depot INT NOT NULL, kg INT NOT NULL);";
+    private static final Budget SHARE =
+            new Budget(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty()).withShare(0.08);
+    private static final String ARITHMETIC = "CASE WHEN kg > depot AND kg % 7 <> 0 THEN kg % 997 ELSE depot END";
+    private static final String CALL = "abs(kg - depot)";
+
+    /** For a batch of the timer's, so some 2 µs for each row. */
+    private static final long COLD_NANOS = 250_000;
+
+    private final EstimateRig rig = new EstimateRig(SCANS);
+
+    @BeforeEach
+    void load() {
+        rig.load("scans", 3_000, id -> new Object[] {id, id % 100, id * 31 % 1_009});
+    }
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void coldKernelsDoNotSlowAChangeThatHasAShare() {
+        assertThat(pace(ARITHMETIC, clock(_ -> COLD_NANOS))).isCloseTo(pace(ARITHMETIC, () -> 0), withinPercentage(1));
+    }
+
+    @Test
+    void norDoesACallThatIsSlowOnlyUntilItIsCompiled() {
+        LongSupplier warming = clock(readings -> readings < 300 ? COLD_NANOS : 1_000);
+
+        assertThat(pace(CALL, warming)).isCloseTo(pace(CALL, () -> 0), withinPercentage(10));
+    }
+
+    @Test
+    void aCallThatStaysSlowDoes() {
+        assertThat(pace(CALL, clock(_ -> COLD_NANOS))).isLessThan(pace(CALL, () -> 0) / 3);
+    }
+
+    @Test
+    void soDoHundredsOfKernels() {
+        String branches = IntStream.range(0, 400)
+                .mapToObj(kg -> "WHEN kg * depot = %d THEN id + %<d".formatted(kg))
+                .collect(Collectors.joining(" ", "CASE ", " END"));
+
+        assertThat(pace(branches, () -> 0)).isLessThan(pace(ARITHMETIC, () -> 0) / 3);
+    }
+
+    /** Its time would pass for the cluster's slowness, and the next such change would pay for its expressions twice over. */
+    @Test
+    void aChangeThatIsMostlyExpressionsSaysNothingOfTheClustersSpeed() {
+        assertThat(forecast(CALL, Budget.UNLIMITED, clock(_ -> 10 * COLD_NANOS))
+                        .estimate()
+                        .basis()
+                        .stepsPerShard())
+                .isZero();
+    }
+
+    @Test
+    void oneWithALittleOfThemDoes() {
+        var timed =
+                forecast(CALL, Budget.UNLIMITED, clock(_ -> COLD_NANOS / 10)).estimate();
+        var untimed = forecast(CALL, Budget.UNLIMITED, () -> 0).estimate();
+
+        assertThat(timed.seconds()).isGreaterThan(untimed.seconds());
+        assertThat(timed.basis().stepsPerShard()).isCloseTo(untimed.basis().stepsPerShard(), withinPercentage(1));
+    }
+
+    private double pace(String expression, LongSupplier clock) {
+        return forecast(expression, SHARE, clock)
+                .pacing()
+                .allowedRowsPerSecond()
+                .orElseThrow();
+    }
+
+    private Forecast forecast(String expression, Budget budget, LongSupplier clock) {
+        Plan plan = rig.plan(SCANS
+                + "CREATE MATERIALIZED VIEW v AS SELECT depot, sum(%s) FROM scans GROUP BY 1;".formatted(expression));
+        return rig.forecastEnlarged(plan, 200, budget, clock);
+    }
+
+    /** Goes on at each reading, by an amount that depends on how many there have been. */
+    private static LongSupplier clock(LongUnaryOperator nanos) {
+        var readings = new AtomicLong();
+        var now = new AtomicLong();
+        return () -> now.addAndGet(nanos.applyAsLong(readings.getAndIncrement()));
+    }
+}
