@@ -16,4 +16,8 @@ are neither common nor drawn, and give a billion pairs. Under a limit on a size,
 **Cost.** Under `--window`, `--max-disk` or `--max-memory`, admission scans those stores once, up to 25M rows or 20 s of a shard. Without a limit, only a close look
 does, and only up to 250,000 rows. The endpoint `count-keys` is new at feature level 2, so until `upgrade --finish` the samples decide alone.
 
-**Still open.** A key that is only a part of the key of new groups is not counted, as rows do not show how many groups they make.
+**A part of the key of new groups.** Rows do not show how many groups they make, and to take each for a group would refuse what fits. So under a limit on a size the
+scan also keeps the 65,536 groups with the lowest hashes (`GroupSketch`). That is all of them, or an even sample that shows a key with about one group in 5,000.
+It adds up to 0.4 MB to each node's reply. Tests: `LargeKeysTest.aRareKeyOfManyNewGroups`, `aRareKeyOfFewNewGroups` and `aRareKeyAmongVeryManyNewGroups`.
+
+**Still open.** New groups of a join, or those that a `HAVING` keeps, cannot be told by a scan of one store. `aRareKeyOfManyNewGroupsOfAJoin` is expected to fail.

@@ -12,6 +12,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +30,11 @@ final class KeyOrigins {
         Optional<KeyHistogram> of(KeyScan scan);
     }
 
-    /** @param exact whether it matters which keys there are, so that no filter may be left to the samples */
-    private record Question(Expression filter, List<Expression> key, boolean exact, int storesLeft) {
+    /**
+     * @param keyWidth as in a {@link KeyScan}
+     * @param exact whether it matters which keys there are, so that no filter may be left to the samples
+     */
+    private record Question(Expression filter, List<Expression> key, int keyWidth, boolean exact, int storesLeft) {
         /** The same of the rows that these columns are computed from, if they pass the filter. */
         Optional<Question> behind(List<Expression> columns, Expression passes) {
             return within(column -> column < columns.size())
@@ -39,6 +43,7 @@ final class KeyOrigins {
                             key.stream()
                                     .map(part -> Expressions.substitute(part, columns))
                                     .toList(),
+                            keyWidth,
                             exact,
                             storesLeft))
                     .filter(next -> terms(next.filter)
@@ -54,7 +59,7 @@ final class KeyOrigins {
             List<Expression> kept =
                     all.stream().filter(part -> readsOnly(part, columns)).toList();
             return key.stream().allMatch(part -> readsOnly(part, columns)) && (!exact || kept.size() == all.size())
-                    ? Optional.of(new Question(Expressions.and(kept), key, exact, storesLeft))
+                    ? Optional.of(new Question(Expressions.and(kept), key, keyWidth, exact, storesLeft))
                     : Optional.empty();
         }
 
@@ -62,24 +67,37 @@ final class KeyOrigins {
             return new Question(
                     Expressions.shift(filter, offset),
                     key.stream().map(part -> Expressions.shift(part, offset)).toList(),
+                    keyWidth,
                     exact,
                     storesLeft);
         }
 
         Question exactly() {
-            return new Question(filter, key, true, storesLeft);
+            return new Question(filter, key, keyWidth, true, storesLeft);
         }
 
         Question deeper() {
-            return new Question(filter, key, exact, storesLeft - 1);
+            return new Question(filter, key, keyWidth, exact, storesLeft - 1);
+        }
+
+        boolean countsGroups() {
+            return keyWidth < key.size();
+        }
+
+        Question countingGroupsOf(Store.Groups groups) {
+            return new Question(
+                    filter, Lists.concatenate(key, columns(groups.keyColumns())), keyWidth, exact, storesLeft);
         }
     }
 
     private final Scope scope;
     private final ExpectedContents contents;
     private final Counts counts;
+    private final boolean samplesGroups;
 
-    KeyOrigins(Scope scope, ExpectedContents contents, Counts counts) {
+    /** With {@code samplesGroups} there is an answer for a part of the key of new groups too, but it may show only large keys. */
+    KeyOrigins(Scope scope, ExpectedContents contents, Counts counts, boolean samplesGroups) {
+        this.samplesGroups = samplesGroups;
         this.scope = scope;
         this.contents = contents;
         this.counts = counts;
@@ -104,11 +122,15 @@ final class KeyOrigins {
     }
 
     private Question questionOf(Source.Joined join, Source.Side side) {
-        // The type is of no account to a column that is only read.
-        List<Expression> key = scope.store(side.store()).keyColumns().subList(0, join.keyWidth()).stream()
+        List<Expression> key = columns(scope.store(side.store()).keyColumns().subList(0, join.keyWidth()));
+        return new Question(side.filter(), key, key.size(), false, MOST_STORES);
+    }
+
+    /** The type is of no account to a column that is only read. */
+    private static List<Expression> columns(List<Integer> positions) {
+        return positions.stream()
                 .<Expression>map(column -> new Expression.Column(column, Type.UNKNOWN))
                 .toList();
-        return new Question(side.filter(), key, false, MOST_STORES);
     }
 
     private Optional<KeyHistogram> ofStore(StoreId id, Question question) {
@@ -120,21 +142,29 @@ final class KeyOrigins {
                     ? groups.keyWidth()
                     : Integer.MAX_VALUE;
             return question.within(column -> column < known)
-                    .flatMap(own -> counts.of(new KeyScan(store.shapeFor(holder.get()), own.filter, own.key)));
+                    .flatMap(own ->
+                            counts.of(new KeyScan(store.shapeFor(holder.get()), own.filter, own.key, own.keyWidth)));
         }
         List<StoreInput> inputs = scope.added().get(id);
         return switch (store) {
             case Store.Index _ -> ofInputs(inputs, question, this::ofFlow);
+            case Store.Groups groups when question.countsGroups() -> ofGroupedRows(groups, question);
             case Store.Groups groups
             when isWholeKey(groups, question.key) ->
-                question.exactly()
-                        .within(column -> column < groups.keyWidth())
-                        .flatMap(own -> ofInputs(inputs, own, this::ofFlow))
-                        .flatMap(KeyHistogram::distinct);
+                ofGroupedRows(groups, question).flatMap(KeyHistogram::distinct);
+            case Store.Groups groups
+            when samplesGroups ->
+                ofGroupedRows(groups, question.countingGroupsOf(groups)).map(KeyHistogram::ofGroups);
             case Store.Ranking ranking
             when ranking.limit().isEmpty() -> ofInputs(inputs, question.exactly(), this::ofFlow);
             case Store.Groups _, Store.Ranking _, Store.Check _, Store.Table _ -> Optional.empty();
         };
+    }
+
+    private Optional<KeyHistogram> ofGroupedRows(Store.Groups groups, Question question) {
+        return question.exactly()
+                .within(column -> column < groups.keyWidth())
+                .flatMap(own -> ofInputs(scope.added().get(groups.id()), own, this::ofFlow));
     }
 
     private Optional<KeyHistogram> ofPatch(StoreId id, Question question) {
@@ -210,7 +240,12 @@ final class KeyOrigins {
                             && positions(own.key).equals(positions(questionOf(join, side).key))) {
                         Optional<KeyHistogram> partners = ofStore(
                                 other.store(),
-                                new Question(other.filter(), questionOf(join, other).key, false, own.storesLeft));
+                                new Question(
+                                        other.filter(),
+                                        questionOf(join, other).key,
+                                        join.keyWidth(),
+                                        false,
+                                        own.storesLeft));
                         return rows.flatMap(some -> partners.map(some::joinedWith));
                     }
                     return rows.map(some -> some.resized(

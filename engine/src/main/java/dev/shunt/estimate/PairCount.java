@@ -27,6 +27,7 @@ final class PairCount {
 
     private final ExpectedContents contents;
     private final KeyOrigins origins;
+    private final KeyOrigins roughOrigins;
     private final Map<KeyScan, KeyHistogram> counted;
     private final Set<KeyScan> missing = new LinkedHashSet<>();
     private final double mostRows;
@@ -36,7 +37,8 @@ final class PairCount {
 
     PairCount(Scope scope, ExpectedContents contents, Observations observed, Budget budget) {
         this.contents = contents;
-        origins = new KeyOrigins(scope, contents, this::histogramOf);
+        origins = new KeyOrigins(scope, contents, this::histogramOf, false);
+        roughOrigins = new KeyOrigins(scope, contents, this::histogramOf, true);
         counted = observed.keys();
         cautious = budget.diskBytes().isPresent() || budget.memoryBytes().isPresent();
         mostRows = cautious || budget.windowMillis().isPresent()
@@ -70,8 +72,21 @@ final class PairCount {
         return Math.min(most, pairs(lefts, rights).orElseGet(() -> {
             // Either side that is known by a sample alone may have the other's largest key.
             boolean guessesLeft = lefts.isEmpty();
-            return (guessesLeft ? left : right).rows().isWhole() ? 0 : ofLargestKey(guessesLeft ? rights : lefts);
+            double guess =
+                    (guessesLeft ? left : right).rows().isWhole() ? 0 : ofLargestKey(guessesLeft ? rights : lefts);
+            return Math.max(guess, ofLargeKeysOfGroups(join));
         }));
+    }
+
+    /** Where the join's key is only a part of the key of new groups. */
+    private double ofLargeKeysOfGroups(Source.Joined join) {
+        if (!cautious || !join.kind().keepsRightColumns()) {
+            return 0;
+        }
+        return pairs(
+                        roughOrigins.rowsOf(join, JoinSample.pairable(join, true)),
+                        roughOrigins.rowsOf(join, JoinSample.pairable(join, false)))
+                .orElse(0.0);
     }
 
     /** The pairs that the patches of its sides change. */

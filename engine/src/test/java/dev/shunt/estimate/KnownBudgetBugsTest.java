@@ -91,7 +91,11 @@ class KnownBudgetBugsTest {
         loadScans();
         String query = "SELECT depot, sum(round(%s, 2)) FROM scans GROUP BY 1";
 
-        double cheap = enlarged(query.formatted("1.01 + kg")).basis().stepsPerShard();
+        double cheap = rig.forecastEnlarged(
+                        rig.plan(with(query.formatted("1.01 + kg"))), 100_000, Budget.UNLIMITED, () -> 0)
+                .estimate()
+                .basis()
+                .stepsPerShard();
         double costly = enlarged(query.formatted("power(1.01 + depot / 1000.0, kg / 365.0)"))
                 .basis()
                 .stepsPerShard();

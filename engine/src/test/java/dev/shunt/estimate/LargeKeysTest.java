@@ -53,12 +53,46 @@ class LargeKeysTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K8 (b): a scan of the rows cannot tell how many new groups share a part of their key",
-            withExceptions = AssertionError.class)
     void aRareKeyOfManyNewGroups() {
         loadWithARareKey(0L, 100);
         String groups = "(SELECT DISTINCT depot, parcel FROM scans WHERE kg > 0)";
+
+        assertFits(with(PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups))));
+    }
+
+    /** Its rows are many, but its groups are not. */
+    @Test
+    void aRareKeyOfFewNewGroups() {
+        loadWithARareKey(0L, 100);
+        String groups = "(SELECT DISTINCT depot, kg AS parcel FROM scans WHERE kg > 0)";
+
+        assertFits(with(PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups))));
+    }
+
+    /** There are more groups than a scan keeps. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void aRareKeyAmongVeryManyNewGroups(int groupsOfTheKey) {
+        int rows = 150_000;
+        rig.load("scans", rows, id -> {
+            boolean rare = id >= 7_777 && id < 7_777 + 500;
+            return new Object[] {id, rare ? 0L : id + 1, rare ? id % groupsOfTheKey : id, 1L};
+        });
+        String groups = "(SELECT DISTINCT depot, parcel FROM scans)";
+        String pairs = PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups));
+        long alone = estimate(rig.plan(with(groups)));
+        long written = rows + groupsOfTheKey * groupsOfTheKey;
+
+        assertThat(estimate(rig.plan(with(pairs))) - 2 * alone).isBetween(written / 2, 2 * written);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K8 (b): a scan cannot tell which groups a join of other stores will make",
+            withExceptions = AssertionError.class)
+    void aRareKeyOfManyNewGroupsOfAJoin() {
+        loadWithARareKey(0L, 100);
+        String groups = "(SELECT DISTINCT s.depot, parcel FROM scans s JOIN audits u ON u.id = s.kg WHERE kg > 0)";
 
         assertFits(with(PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups))));
     }

@@ -21,6 +21,7 @@ public final class KeyHistogram {
     private static final double DEVIATIONS_OF_A_LARGE_KEY = 6;
 
     private final double[] rows;
+    private final GroupSketch groups;
 
     /** @param deviation how far the sharing of buckets commonly puts {@code expected} off */
     public record Pairs(double expected, double deviation) {}
@@ -30,28 +31,60 @@ public final class KeyHistogram {
     }
 
     private KeyHistogram(IntToDoubleFunction ofBucket) {
+        this(ofBucket, GroupSketch.EMPTY);
+    }
+
+    private KeyHistogram(IntToDoubleFunction ofBucket, GroupSketch groups) {
+        this.groups = groups;
         rows = new double[BUCKETS];
         Arrays.setAll(rows, ofBucket);
     }
 
     public static KeyHistogram decode(byte[] encoded) {
         var in = new ByteReader(encoded);
-        return new KeyHistogram(_ -> in.readVarLong());
+        GroupSketch groups = GroupSketch.read(in);
+        return new KeyHistogram(_ -> in.readVarLong(), groups);
     }
 
     public byte[] encode() {
         var out = new ByteWriter(BUCKETS);
+        groups.write(out);
         Arrays.stream(rows).forEach(count -> out.writeVarLong((long) count));
         return out.toByteArray();
     }
 
     void add(Object[] key, long copies) {
+        rows[bucketOf(key)] += copies;
+    }
+
+    static int bucketOf(Object[] key) {
+        return hash(key) & (BUCKETS - 1);
+    }
+
+    static int hash(Object[] key) {
         byte[] bytes = KeyCodec.encode(key);
-        rows[Keys.hash(bytes, 0, bytes.length) & (BUCKETS - 1)] += copies;
+        return Keys.hash(bytes, 0, bytes.length);
+    }
+
+    KeyHistogram with(GroupSketch sketch) {
+        return new KeyHistogram(bucket -> rows[bucket], sketch);
+    }
+
+    /** The same for the groups that the rows make. If those are only sampled, all but the large keys are taken to be alike. */
+    public KeyHistogram ofGroups() {
+        double[] sampled = groups.groupsByBucket();
+        var counts = new KeyHistogram(bucket -> sampled[bucket]);
+        double weight = groups.weight();
+        if (weight == 1) {
+            return counts;
+        }
+        var large = new KeyHistogram(counts.largeKeys());
+        double others = counts.mean() - large.mean();
+        return new KeyHistogram(bucket -> weight * (others + large.rows[bucket]));
     }
 
     public KeyHistogram plus(KeyHistogram other) {
-        return new KeyHistogram(bucket -> rows[bucket] + other.rows[bucket]);
+        return new KeyHistogram(bucket -> rows[bucket] + other.rows[bucket], groups.plus(other.groups));
     }
 
     public KeyHistogram resized(double size) {

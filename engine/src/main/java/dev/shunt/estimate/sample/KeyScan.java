@@ -10,11 +10,18 @@ import dev.shunt.expression.Expression;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.Supervision;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
-/** Counts the keys of all the rows of a live store that pass a filter. */
-public record KeyScan(Store store, Expression filter, List<Expression> key) {
+/**
+ * Counts the keys of all the rows of a live store that pass a filter.
+ *
+ * @param keyWidth how much of {@code key} is counted by. If there is more, the groups that all of it makes are sketched too
+ */
+public record KeyScan(Store store, Expression filter, List<Expression> key, int keyWidth) {
     private static final int ROWS_OF_A_PIECE = 32_768;
 
     /** {@code next} is where the next piece starts, and {@code spent} is processor time. */
@@ -32,11 +39,16 @@ public record KeyScan(Store store, Expression filter, List<Expression> key) {
         ThreadMeter meter = ThreadMeter.ofThisProcess();
         long start = meter.processorNanos();
         var keys = new KeyHistogram();
-        Optional<byte[]> next = SampleLimit.callAfter(soFar.spent, () -> count(state, soFar.next.orElseThrow(), keys));
-        return new Progress(soFar.keys.plus(keys), next, soFar.spent.plusNanos(meter.processorNanos() - start));
+        LongStream.Builder groups = LongStream.builder();
+        Optional<byte[]> next =
+                SampleLimit.callAfter(soFar.spent, () -> count(state, soFar.next.orElseThrow(), keys, groups));
+        return new Progress(
+                soFar.keys.plus(keys.with(GroupSketch.of(groups.build()))),
+                next,
+                soFar.spent.plusNanos(meter.processorNanos() - start));
     }
 
-    private Optional<byte[]> count(StateReader state, byte[] from, KeyHistogram histogram) {
+    private Optional<byte[]> count(StateReader state, byte[] from, KeyHistogram histogram, LongConsumer groups) {
         var projection = new Projection(filter, key, Expression.ONE);
         try (RowScan scan =
                 StoreReader.of(store, projection.inputs()).scan(state, RowScan.Range.within(Keys.EMPTY, from))) {
@@ -47,7 +59,12 @@ public record KeyScan(Store store, Expression filter, List<Expression> key) {
                 Supervision.nextRow();
                 Object[] row = scan.row();
                 if (projection.weight(row) > 0) {
-                    histogram.add(projection.project(row), scan.count());
+                    Object[] whole = projection.project(row);
+                    Object[] counted = Arrays.copyOf(whole, keyWidth);
+                    histogram.add(counted, scan.count());
+                    if (keyWidth < whole.length) {
+                        groups.accept(GroupSketch.entry(KeyHistogram.hash(whole), KeyHistogram.bucketOf(counted)));
+                    }
                 }
             }
         }
