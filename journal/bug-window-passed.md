@@ -59,3 +59,11 @@ Tests: `KnownBudgetBugsTest.soIsOneThatAlsoFreesALittle` and `norBecauseTheOldSt
 
 What remains is a smaller difference, and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
 is to refuse those three changes. `--retain 0` ends it at the swap.
+
+## Two that are still open
+**Removing a join of large tables is overestimated** (`ChangedJoinsTest.soIsItFromSamplesThatShareFewKeys`). Two small samples share too few keys to show how many rows have
+no partner. We tried taking every key to have one, unless the counts of keys differ by a factor of 2. That passes the test, and puts 600 rows at 800 and not 17,000. But where a
+fifth or two of the keys have no partner, it puts 10,000 to 17,000 rows at 750. That would pass budgets, so it was undone. It takes looking up the sampled keys on the other side.
+
+**A held version passes `--max-disk`** (`KnownBudgetBugsTest.theDiskBoundCoversAVersionThatIsHeldForADay`). It grows for as long as a person waits, so no bound covers it.
+Any length that admission assumed would refuse short holds and still miss long ones, and to end the hold at the limit would abandon it.

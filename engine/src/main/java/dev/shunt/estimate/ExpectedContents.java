@@ -79,6 +79,10 @@ final class ExpectedContents {
         return pairs.scansWanted();
     }
 
+    double widestPatchedRow() {
+        return pairs.widestPatchedRow();
+    }
+
     /** A patch that changes more rows than a fork starts with has added to them. */
     void patch(Store.Derived fork, List<StoreInput> inputs, double changedRows) {
         Sample held = of(fork.id());

@@ -35,6 +35,8 @@ final class PairCount {
     /** Whoever limits a size wants to be sure of it, so then a key that may be large counts as such. */
     private final boolean cautious;
 
+    private double widestPatchedRow;
+
     PairCount(Scope scope, ExpectedContents contents, Observations observed, Budget budget) {
         this.contents = contents;
         origins = new KeyOrigins(scope, contents, this::histogramOf, false);
@@ -109,7 +111,16 @@ final class PairCount {
     }
 
     private double ofPatch(Source.Joined join, Source.Side side, Optional<KeyHistogram> partners) {
-        return pairs(origins.changesOf(join, side), partners).orElseGet(() -> ofLargestKey(partners));
+        Optional<KeyHistogram> changes = origins.changesOf(join, side);
+        double widest =
+                partners.flatMap(rows -> changes.map(rows::rowsOfLargestKeyIn)).orElse(0.0);
+        widestPatchedRow = Math.max(widestPatchedRow, widest);
+        return pairs(changes, partners).orElseGet(() -> ofLargestKey(partners));
+    }
+
+    /** The most partners that a row which a patch changes has been counted to have. */
+    double widestPatchedRow() {
+        return widestPatchedRow;
     }
 
     private Optional<KeyHistogram> partnersOnTheRight(Source.Joined join) {

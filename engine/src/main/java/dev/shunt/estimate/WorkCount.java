@@ -190,7 +190,7 @@ final class WorkCount {
 
     /** The most rows that one row of a patch may move, as its partners in a join or its followers in a ranking. */
     double widestPatchedRow() {
-        double widest = 0;
+        double widest = contents.widestPatchedRow();
         for (InputWork edge : edges) {
             if (edge.input.fill().isEmpty() && edge.source() instanceof Source.Joined join) {
                 widest = Math.max(widest, partnersOfAPatchedRow(join.left(), join.right(), join.keyWidth()));

@@ -7,6 +7,7 @@ import dev.shunt.value.KeyCodec;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * How all the rows of a store fall on the hashes of a key. Two of them give a join's size, however rare its large keys
@@ -109,7 +110,16 @@ public final class KeyHistogram {
     }
 
     public double rowsOfLargestKey() {
-        return Arrays.stream(new KeyHistogram(largeKeys()).rows).max().orElseThrow();
+        return rowsOfLargestKeyIn(this);
+    }
+
+    /** Among the keys that the other may have too. */
+    public double rowsOfLargestKeyIn(KeyHistogram other) {
+        return IntStream.range(0, BUCKETS)
+                .filter(bucket -> other.rows[bucket] > 0)
+                .mapToDouble(largeKeys())
+                .max()
+                .orElse(0);
     }
 
     public Pairs pairsWith(KeyHistogram other) {
