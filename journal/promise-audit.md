@@ -531,3 +531,79 @@ was given all ten cores after 295 s, when its last fault was over and the other 
 
 **(ap) Before any fault, a read of every row of `ranked_a` lacked a write for 11.0 s**, in one check of 3,076. The first two builds had just begun, and such reads took up to 6 s each.
 The write was acknowledged during one of them. The next began 2.6 s after that, lacked it, and took 4.9 s; the one after took 3.2 s. The busy machine is the likely cause, but that was not shown.
+
+## 2027-01-05: the referee at the full rate, and the whole list, at 1c158207
+
+Both were run by someone who wrote none of the code. **The machine was meant to be idle, and was not.** Builds and tests ran beside them at idle priority, which
+Linux honours only within one `autogroup`, so some took two cores each. From 14 minutes into the list's 17, the check's own group was given precedence.
+
+**The referee** ran `parcels` with `--faults --rows 20000000 --rate 60000 --checks 0 --no-verify --seed 5` to its end: 12 changes, each with a fault, at a load average of up to 60.
+It found **nothing wrong**, though it compared no contents. A write took at most 6.0 s to be acknowledged, and 9.0 s to appear. **Ingest fell short:** it held 15,768 of 60,000 changes a second,
+against 26,000 on an idle machine before [writers were made to wait for a failover's sake](bug-failover-at-the-full-rate.md). How much of that each cause cost was not measured.
+Pauses of 1.1 to 2.7 s for garbage collection came with the loss of a healthy coordinator's lead five times. Nodes were called slow at least ten times. No other seed was run.
+
+**The list** ran with `--seed 2869 --jobs 7`, at a load average of up to 178. No bound was changed. All 36 checks were judged, and 33 held.
+**There was no wrong answer, no lost write, and no node that exited without cause.**
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `mixture` | 2,538 | 5,787 | 5 | 17.5, 17.3 | **P3, P10, P25, P50** (aq) **and P5, P34, P37 broken** (ar) |
+| `storm` | 4,075 | 11,369 | 34 | 19.7, 17.8 | **P3 and P10** (as) **and P6 broken** (at) |
+| `upgrade` | 892 | 2,354 | 24 | 34.5, 7.9 | **P10 and P55 broken** (au) |
+| `large_faults` | 6,141 | 5,906 | 3 | 5.7, 5.3 | Held, with all three faults in mid-load |
+| `replaced` | 1,406 | 2,811 | 0 | 1.9, 1.7 | Held, with all three disks replaced in mid-load |
+| `crashes` | 2,531 | 6,166 | 21 | 8.6, 8.9 | Held |
+| `pauses` | 4,735 | 8,696 | 20 | 3.6, 3.8 | Held |
+| `steps` | 7,959 | 7,350 | 4 | 5.4, 5.9 | Held |
+| `team` | 3,801 | 8,519 | 16 | 9.0, 8.7 | Held |
+| `heavy` | 1,456 | 2,091 | 2 | 3.9, 4.2 | Held |
+| `disks` | 1,640 | 2,880 | 16 | 4.7, 4.5 | Held |
+| `cuts` | 3,602 | 4,930 | 29 | 5.9, 5.6 | Held |
+| `slow` | 1,886 | 4,220 | 32 | 5.1, 9.0 | Held |
+| `large` | 15,155 | 14,235 | 0 | 4.7, 5.7 | Held |
+| `budgets` | 2,092 | 3,868 | 12 | 6.4, 4.5 | Held |
+| `members` | 1,151 | 2,901 | 13 | 7.3, 6.5 | Held |
+| `full_disks` | 1,549 | 3,063 | 28 | 4.2, 4.9 | Held |
+| `restores` | 647 | 1,682 | 8 | 5.3, 5.6 | Held |
+| `elections` | 2,086 | 2,386 | 28 | 1.8, 1.8 | Held |
+| `vouch` | 789 | 1,461 | 15 | 1.6, 2.2 | Held |
+| `damage` | 1,813 | 3,162 | 18 | 6.6, 7.7 | Held |
+| `kafka` | 2,669 | 1,653 | 37 | 3.4, 5.0 | Held |
+| `access` | 3,200 | 1,839 | 0 | 3.6, 3.8 | Held |
+| `self_check` | 1,052 | 933 | 2 | 1.3, 1.8 | Held, and all 24 doctored records were caught |
+| Twelve short probes | | | | | Held |
+| `mixture` again, on four cores of its own | 8,431 | 9,526 | 10 | 6.0, 6.8 | Held |
+
+`mixture` was run a second time, once and with the same seed, to tell what the other work had caused. That does not undo its first result.
+
+**(aq) On starved cores, `mixture` recovered slowly.** A JVM took 6 to 8 s there to log its first line.
+- After the last kill of all, the three nodes had no coordinator for 72 s from when the last served SQL, and the cluster was not healthy after 120 s. The term rose only by two, and nothing was logged.
+  **No cause was found.** In the second run such elections took 4 and 6 s.
+- After the first kill of all, the status said healthy 8 s before any read was answered, and 16 s before a write was acknowledged. A follower was killed in between. `healthy` does not wait for a new generation's first publication.
+- Beside a `COPY`, a rebuild and a node that was catching up, views lagged by 17.3 s, and a transaction on the counter waited 17.5 s.
+
+**(ar) Three times `apply` had not ended after 240 s**, as in (al). Two migrations stood at 99% beside one `COPY` after another, and the third was queued. One was then cancelled, which counts against P37 only because
+its `apply` had been given up. A view was set aside for 405 s. In the second run a rebuild still took 197 s, and that view was set aside for 180 s.
+
+**(as) With two of five nodes killed, a view lagged by 17.8 s, and a writer waited 19.7 s.** The new coordinator called itself slow after 2.5 s, by one test of its network, and handed over the lead.
+That took another election, so the generation that served began 10.5 s after the first kill. A view also lagged by 10.1 s beside a kill and a cut, which was not traced.
+
+**(at) The judge was wrong about P6, here and most likely in (an).** A running sum has two backfills, its state and a test of its rows, and the status adds up their work. They share a pass at first, but resume with one each.
+- In `pauses` the view read 29,305 more rows after the judge had counted it as finished. A loss then would have given (an), whose record is gone.
+- In `storm` a move of leaders came just after both scans had ended, before either was attached. 153,578 rows were read again, which fits one range of each, and the second was still at that when the first finished. No generation began in between.
+
+**(au) Before `upgrade --finish`, four transactions on the counter took up to 34.5 s**, as in (ak).
+
+### The check of P6 was replaced
+It counted any rise of `rows_redone` after a view's first backfill had finished. It still does, with two exceptions, each bounded:
+- While the view is seen to read new rows, it may lose those that no checkpoint had held for 2 s. After its last row it may lose none.
+- If it was reading lost rows when the backfill finished, it may go on in that generation, up to what no checkpoint had held for 15 s, the longest range. The samples now have the generation.
+
+| Record | Old check | New check |
+|---|---|---|
+| `storm`, with the generations filled in from its logs | Broken | Held |
+| `pauses`, doctored to lose 1,158 rows while the second backfill scans | Broken | Held |
+| The same with 400,000 rows | Broken | Broken |
+| The other 23 records | Held | Held |
+
+`self_check` has four more doctored records, which pass a bound by one row. The new judge caught all 28 in this run's record.

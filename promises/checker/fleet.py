@@ -81,6 +81,7 @@ class Fleet(Cluster):
                     self.vitals, self.vitals_at = vitals["status"], began
                     self.record.samples.append(dict(at=began, set_aside=self.vitals.get("set_aside", []), migrations=[
                         {key: each.get(key) for key in ("id", "author", "message", "phase", "work", "unsaved_work")}
+                        | dict(generation=self.vitals.get("generation"))
                         for each in self.vitals.get("migrations", [])]))
                 for node, process in list(self.processes.items()):
                     if self.watching and process.poll() is not None and process not in self.killed:
