@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 
 /** One shard's end of an {@link EpochGuard}, for one thread at a time. It supervises the expressions that the shard evaluates. */
 public final class ShardGuard implements Supervision.Supervisor {
@@ -27,6 +28,7 @@ public final class ShardGuard implements Supervision.Supervisor {
     private final Map<List<StoreId>, Share> shares = new HashMap<>();
     private Share current;
     private boolean interrupted;
+    private long spentNanos;
 
     /** What some stores have taken on this shard. */
     private final class Share {
@@ -35,6 +37,7 @@ public final class ShardGuard implements Supervision.Supervisor {
         private final TimeSheet.Line time;
         private long ordinaryRows = epoch.limit.ordinarySteps() / WorkLimit.STEPS_PER_ENTRY;
         private long heldBytes;
+        private long spentNanos;
 
         Share(List<StoreId> stores) {
             this.stores = stores;
@@ -81,6 +84,34 @@ public final class ShardGuard implements Supervision.Supervisor {
             current = outer;
             epoch.node.trail().mark(outer == null ? List.of() : outer.stores, false);
         }
+    }
+
+    /** Within {@link #run}, gives the rows to the work in batches. If all would take too long, it blames the stores that take the time. */
+    public <T> void inBatches(List<T> rows, Consumer<List<T>> work) {
+        var forecast = new PassForecast(rows.size(), epoch.node.epochTime());
+        Map<List<StoreId>, Long> spentBefore = Map.of();
+        for (int start = 0; start < rows.size(); ) {
+            int end = start + forecast.nextRows();
+            long before = spentNanos;
+            work.accept(rows.subList(start, end));
+            forecast.took(spentNanos - before);
+            start = end;
+            if (spentBefore.isEmpty()) {
+                spentBefore = forecast.isCostly() ? spentSince(Map.of()) : spentBefore;
+            } else if (forecast.isTooLong()) {
+                throw epoch.stop(EpochGuard.blame(spentSince(spentBefore)));
+            }
+        }
+    }
+
+    private Map<List<StoreId>, Long> spentSince(Map<List<StoreId>, Long> before) {
+        var spent = new HashMap<List<StoreId>, Long>();
+        shares.forEach((stores, share) -> spent.put(stores, share.spentNanos - before.getOrDefault(stores, 0L)));
+        if (current.stores.size() > 1) {
+            // That is the time between their turns.
+            spent.remove(current.stores);
+        }
+        return spent;
     }
 
     private void supervise(Runnable work) {
@@ -194,6 +225,8 @@ public final class ShardGuard implements Supervision.Supervisor {
         long nanos = stopwatch.lap();
         if (nanos > 0) {
             current.time.add(nanos);
+            current.spentNanos += nanos;
+            spentNanos += nanos;
             sheet.overrun().ifPresent(overrun -> {
                 throw epoch.stop(overrun);
             });

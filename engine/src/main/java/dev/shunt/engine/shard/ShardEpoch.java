@@ -9,7 +9,6 @@ import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.exchange.Sums;
-import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.ShardGuard;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
@@ -233,8 +232,7 @@ public final class ShardEpoch {
 
     /** A batch at a time, as the values that the inputs share are kept until the last has had its turn. */
     private void give(List<SourceNode.InputNode> inputs, List<Change> all) {
-        for (int start = 0; start < all.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
-            List<Change> batch = all.subList(start, Math.min(all.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS));
+        guard.inBatches(all, batch -> {
             for (SourceNode.InputNode input : inputs) {
                 guard.run(List.of(input.target().store().id()), () -> {
                     guard.expectRows(batch.size());
@@ -242,7 +240,7 @@ public final class ShardEpoch {
                 });
             }
             batch.forEach(Change::forgetSharedValues);
-        }
+        });
     }
 
     private List<Change> changesOf(Input.Values input) {
