@@ -15,3 +15,15 @@ That is a node which is twice as slow at most, and only because of the work that
 
 **Left as it is.** The other four verdicts named the network. Those that were traced were of nodes that had no shard to lead, and were catching up. That is what makes such a node
 fetch in small pieces, and it costs no generation. A coordinator whose collector stops it for over 1.5 s still loses its term.
+
+## A node was called slow for the death of two others (P3, P10)
+**How it showed.** In the scenario `storm`, nodes 1 and 2 of five were killed. Node 0 became the coordinator, called itself slow in its network, and handed the lead over.
+That cost another election, and the next generation ran on two nodes. Views lagged by 17.8 s.
+
+**Cause.** A node times a round trip to the next two by number. A call to a dead node hangs until that counts as silent, after seconds, and a canary that hangs counts as slow.
+
+**Fix.** A round trip that has had no answer for one tick is tried with all other nodes, and the next goes to those that owe no answer (`Echoes`).
+
+**Test.** `OneNodeSlowTest.aNodeIsNotSlowBecauseThePeersThatItTimesHaveStopped`.
+
+**Cost.** A node whose own link is slow has up to one more empty message under way to each peer.

@@ -2,15 +2,11 @@ package dev.shunt.health;
 
 import dev.shunt.loop.EventLoop;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -21,22 +17,18 @@ import java.util.function.Supplier;
  * well. So the canary that it failed then carries more bytes.
  */
 public final class Canaries implements SpeedGauge {
-    private static final Endpoint<byte[], byte[]> ECHO = new Endpoint<>("echo", byte[].class, byte[].class);
-
     private static final Duration TICK = Duration.ofMillis(250);
     private static final int TICKS_IN_WINDOW = 16;
     /** Under half the window, so that one pause, however long, is not taken for slowness. Two in a row are. */
     private static final int MOST_TICKS_FOR_A_PAUSE = 6;
 
-    private static final int PEERS_ASKED = 2;
     private static final int SMALL_BYTES = 4 << 10;
     private static final int LARGE_FLUSH_BYTES = 2 << 20;
     private static final int LARGE_ECHO_BYTES = 64 << 10;
 
     private final EventLoop loop;
     private final Hardware hardware;
-    private final Transport transport;
-    private final Supplier<List<NodeId>> nodes;
+    private final Echoes echoes;
     private final Canary processor;
     private final Canary disk;
     private final Canary network;
@@ -54,17 +46,16 @@ public final class Canaries implements SpeedGauge {
     public Canaries(EventLoop loop, Hardware hardware, Transport transport, Supplier<List<NodeId>> nodes) {
         this.loop = loop;
         this.hardware = hardware;
-        this.transport = transport;
-        this.nodes = nodes;
+        echoes = new Echoes(transport, nodes);
         processor = new Canary(loop, hardware::compute, hardware::collectionTime);
         disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
-        network = new Canary(loop, this::echo);
+        network = new Canary(loop, () -> echoes.begin(isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES));
         due = loop.now().plus(TICK);
         collectionTime = hardware.collectionTime();
     }
 
     public void start() {
-        transport.serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
+        echoes.serve();
         loop.schedule(TICK, this::tick);
     }
 
@@ -116,30 +107,12 @@ public final class Canaries implements SpeedGauge {
         sample();
         loop.schedule(TICK, this::tick);
         disk.runUnlessRunning();
+        echoes.askTheOthersIfUnanswered();
         network.runUnlessRunning();
         // Half as often, which keeps it to 2% of a core.
         computing = !computing;
         if (computing) {
             processor.runUnlessRunning();
         }
-    }
-
-    /** The first answer ends the round trip, so a slow peer does not make this node seem slow. */
-    private CompletableFuture<?> echo() {
-        byte[] bytes = new byte[isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES];
-        CompletableFuture<?>[] calls = nextPeers().stream()
-                .map(peer -> transport.call(peer, ECHO, bytes))
-                .toArray(CompletableFuture[]::new);
-        return calls.length == 0 ? CompletableFuture.completedFuture(null) : CompletableFuture.anyOf(calls);
-    }
-
-    private List<NodeId> nextPeers() {
-        NodeId self = transport.self();
-        Set<NodeId> silent = transport.silentPeers();
-        return nodes.get().stream()
-                .filter(node -> !node.equals(self) && !silent.contains(node))
-                .sorted(Comparator.comparing(node -> node.compareTo(self) < 0))
-                .limit(PEERS_ASKED)
-                .toList();
     }
 }

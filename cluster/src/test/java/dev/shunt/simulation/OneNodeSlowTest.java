@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow node loses its work and gets it back, and meanwhile writes still appear within ten seconds. */
 class OneNodeSlowTest {
@@ -111,6 +112,28 @@ class OneNodeSlowTest {
         assertThat(cluster.state().generation().leaders().contains(victim)).isNotEqualTo(slow);
         assertThat(cluster.state().generation().number()).isEqualTo(slow ? generation + 1 : generation);
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** A call to a node that has stopped gets no answer for seconds. Node 0 asks nodes 1 and 2 first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeIsNotSlowBecauseThePeersThatItTimesHaveStopped(boolean killed) {
+        Rehearsal rehearsal = rehearse(5);
+        SimulatedCluster cluster = rehearsal.cluster;
+        var slow = new HashSet<NodeId>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess process, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.Probe probe && probe.slowIn().isPresent()) {
+                    slow.add(process.node());
+                }
+            }
+        });
+
+        Stream.of(1, 2).map(NodeId::new).forEach(killed ? cluster::crash : cluster::pause);
+        rehearsal.world.runFor(ofSeconds(15));
+
+        assertThat(slow).isEmpty();
     }
 
     @Test

@@ -1,0 +1,74 @@
+package dev.shunt.health;
+
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Round trips to other nodes. The first answer ends one, so that peers which are slow or dead do not make this node seem slow. */
+final class Echoes {
+    private static final Endpoint<byte[], byte[]> ECHO = new Endpoint<>("echo", byte[].class, byte[].class);
+    private static final int PEERS_ASKED = 2;
+
+    private final Transport transport;
+    private final Supplier<List<NodeId>> nodes;
+    private final Map<NodeId, CompletableFuture<?>> lastCalls = new HashMap<>();
+    private CompletableFuture<Void> roundTrip = CompletableFuture.completedFuture(null);
+
+    Echoes(Transport transport, Supplier<List<NodeId>> nodes) {
+        this.transport = transport;
+        this.nodes = nodes;
+    }
+
+    void serve() {
+        transport.serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
+    }
+
+    CompletableFuture<?> begin(int bytes) {
+        roundTrip = new CompletableFuture<>();
+        List<NodeId> asked = peers().limit(PEERS_ASKED).toList();
+        if (asked.isEmpty()) {
+            roundTrip.complete(null);
+        }
+        asked.forEach(peer -> ask(peer, bytes));
+        return roundTrip;
+    }
+
+    /** Those that were asked may all have died, and would count as silent only after seconds. */
+    void askTheOthersIfUnanswered() {
+        if (!roundTrip.isDone()) {
+            peers().filter(peer -> !owesAnAnswer(peer)).toList().forEach(peer -> ask(peer, 0));
+        }
+    }
+
+    private void ask(NodeId peer, int bytes) {
+        CompletableFuture<Void> current = roundTrip;
+        CompletableFuture<?> call = transport.call(peer, ECHO, new byte[bytes]);
+        lastCalls.put(peer, call);
+        var _ = call.whenComplete((_, _) -> current.complete(null));
+    }
+
+    /** From the next by number, but those that owe an answer last. */
+    private Stream<NodeId> peers() {
+        NodeId self = transport.self();
+        Set<NodeId> silent = transport.silentPeers();
+        List<NodeId> all = nodes.get();
+        // An answer may come during the sort.
+        Set<NodeId> owing = Set.copyOf(all.stream().filter(this::owesAnAnswer).toList());
+        return all.stream()
+                .filter(node -> !node.equals(self) && !silent.contains(node))
+                .sorted(Comparator.<NodeId, Boolean>comparing(owing::contains)
+                        .thenComparing(node -> node.compareTo(self) < 0));
+    }
+
+    private boolean owesAnAnswer(NodeId peer) {
+        return lastCalls.containsKey(peer) && !lastCalls.get(peer).isDone();
+    }
+}
