@@ -33,3 +33,9 @@ The first fix stopped at 12 MiB, to fit an entry of the log. But a row of over 1
 **Tests.** `RestoreIT`: `aRowThatDefaultsHaveMadeHugeComesBack` and the two after it.
 
 **Cost.** A restored row counts against the memory for uncommitted writes, so one of 64 MiB needs a node of 2 GB. A smaller node refuses it, and says why.
+
+## Defaults that are spelled out
+A backup with rows of 11 MB failed on nodes of 1 GB, with "Cannot reach the cluster ... out of memory". The rows were not the cause, but the defaults that made them, which are in the graph's text.
+That is the parameter of one `CALL`, and each byte of a parameter counted as 16 of the heap, as for an array. So no graph of over 3.75 MB could be sent, and a restore cannot send it in parts.
+
+A procedure's parameter now counts four times if its user may migrate. A request that still finds no room says so, and names `--memory`. The test is `RestoreIT.soDoesOneWhoseDefaultsAreSpelledOut`.

@@ -20,6 +20,17 @@ sets its view aside, where it held up all views until it was done.
 
 **Still open.** Work that cannot be counted beforehand, such as one row with millions of partners, still runs up to the limit twice.
 
-K6's remainder is open too: many views that each stay within their own allowance of time. A limit on their sum would be reached when only some of them
-have run, so it could blame only those. Each such failure costs the limit again, and together they take longer than the transaction would have.
-The fix is to compute a small transaction in slices with other writes between them, as for a large load.
+## Many costly views (K6's remainder)
+**How it showed.** Each view has its own allowance of time. With 60 views that each hash 10 kB for a row, one `COPY` of 24,000 rows left an unrelated table 31.3 s behind, and nothing was set aside.
+
+**Fix.** The readers of one store take its changes in turn, a batch at a time. So the first batches show what all will take, and who takes it. Once a pass has used 2 s,
+`PassForecast` fails the epoch if it would take over 7 s, judged by the quickest of the last three batches. All the costly readers are blamed at once, and the cheap ones are spared.
+A pass that would have left the other views fresh is let finish.
+
+**Test.** `PassForecastTest`. In the case above the lag was 10.5 s, on four busy cores that all three nodes shared, so that each of the two tries took 3.5 s. The 60 views were back a minute later. Both were single runs.
+
+**Cost.** Views that would have taken 7 to 10 s are set aside too. The first batch of a pass is smaller. No format changes.
+
+**Still open.** The limit is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, or without a known count of rows
+(`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
+The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.

@@ -18,3 +18,8 @@ Loading a live graph plans nothing. A request that only drops, and the rebuild o
 
 **Still open.** The search is as slow as it was (`LongChainTest`). Remembering the prover's answers took the chain of 12 from 1,160 MB to 437 MB, but not its growth, and was not kept.
 A narrower search would lay out live graphs differently.
+
+## Nor had parsing
+An `apply` of 3.5 MB, with a list of 1,750,000 values, killed a coordinator of 1 GB before any planning began. `PlanningAllowance` now counts a request's tokens first, without keeping them,
+and refuses more than one for each 400 bytes of heap. That is 1.26 million on such a node, where 1.2 million were seen to pass. A graph that is no larger than the live one is always let in, so views can still be dropped.
+The tests are `HostileReadersIT.soIsAHugeGraph` and a case of `PlanningAllowanceTest`. A backup of a larger graph needs larger nodes, and the refusal says so.

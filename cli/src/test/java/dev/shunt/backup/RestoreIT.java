@@ -100,6 +100,18 @@ class RestoreIT {
         restore("CREATE TABLE t (id INT PRIMARY KEY, body TEXT);", "1\t" + "x".repeat(13 << 20) + "\n");
     }
 
+    /** The graph has them too, and is sent whole with each migration of the restore. */
+    @Test
+    @Tag("long")
+    void soDoesOneWhoseDefaultsAreSpelledOut() throws IOException {
+        String value = "x".repeat(1_900_000);
+        restore(
+                IntStream.range(0, 5)
+                        .mapToObj(column -> ", c%d TEXT DEFAULT '%s'".formatted(column, value))
+                        .collect(Collectors.joining("", "CREATE TABLE t (id INT PRIMARY KEY", ");")),
+                "1" + ("\t" + value).repeat(5) + "\n");
+    }
+
     @Test
     @Tag("long")
     void soDoesTheLargestThatABackupCanHoldOnANodeThatHasRoomForIt() throws IOException, SQLException {

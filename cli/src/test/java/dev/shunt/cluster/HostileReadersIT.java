@@ -116,6 +116,16 @@ class HostileReadersIT {
     }
 
     @Test
+    void soIsAHugeGraph() {
+        Path graph = cluster.graph("CREATE VIEW v AS SELECT 1 IN (" + "1,".repeat(1_750_000) + "1);");
+
+        LocalCluster.Result result = cluster.shunt("plan", graph.toString());
+
+        assertThat(result.out() + result.err()).contains("the coordinator has memory for");
+        assertThat(outcome("SELECT 1 FROM wide")).isEqualTo("ok");
+    }
+
+    @Test
     void hoardedStatementsFailAndSmallOnesStillRun() throws SQLException {
         String large = "SELECT 1 FROM t WHERE id + %d IN (" + "1,".repeat(20_000) + "1)";
         try (Connection hoarder = cluster.connect(0)) {

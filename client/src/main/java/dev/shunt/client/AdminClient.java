@@ -320,7 +320,11 @@ public final class AdminClient implements AutoCloseable {
                 close();
                 node = (node + 1) % url.addresses().size();
                 if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
-                    throw new Unreachable("Cannot reach the cluster at " + url + ": " + trouble);
+                    throw new Unreachable(
+                            SqlState.OUT_OF_MEMORY.code().equals(failure.getSQLState())
+                                    ? "The cluster at %s has no room for the request: %s. Try again later, or give its nodes more --memory."
+                                            .formatted(url, failure.getMessage())
+                                    : "Cannot reach the cluster at " + url + ": " + trouble);
                 }
                 if (tries == ROUNDS_WORTH_A_WORD * url.addresses().size()) {
                     delays.accept("Waiting for the cluster at " + url + ": " + trouble);

@@ -6,6 +6,7 @@ import dev.shunt.pgwire.format.WireType;
 import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FrontendMessage;
+import dev.shunt.security.Role;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Session;
 import dev.shunt.value.SqlException;
@@ -25,6 +26,9 @@ final class ExtendedProtocol {
 
     /** The worst is an array of small elements. */
     private static final long HEAP_PER_BOUND_BYTE = 16;
+
+    /** A graph is one text: the message, the text, and the files in it. A restore cannot send it in parts. */
+    private static final long HEAP_PER_BYTE_OF_A_GRAPH = 4;
 
     private final Session session;
     private final Backend backend;
@@ -63,7 +67,7 @@ final class ExtendedProtocol {
     void bind(FrontendMessage message) {
         String name = message.readString();
         PreparedStatements.Entry entry = statements.get(message.readString());
-        long parameterBytes = entry.statement().isWrite() ? 0 : HEAP_PER_BOUND_BYTE * message.length();
+        long parameterBytes = heapPerBoundByte(entry.statement()) * message.length();
         memory.reserve(parameterBytes);
         List<Object> parameters = parameters(message, entry.parameterTypes());
         Formats resultFormats = formats(message);
@@ -126,6 +130,18 @@ final class ExtendedProtocol {
         if (session.status() == Session.Status.IDLE) {
             portals.clear();
         }
+    }
+
+    private long heapPerBoundByte(Prepared statement) {
+        if (statement.isWrite()) {
+            return 0;
+        }
+        boolean mayMigrate = statement.isProcedure()
+                && session.login()
+                        .role()
+                        .filter(role -> role.includes(Role.MIGRATE))
+                        .isPresent();
+        return mayMigrate ? HEAP_PER_BYTE_OF_A_GRAPH : HEAP_PER_BOUND_BYTE;
     }
 
     private void describeRows(Optional<List<Field>> fields, Formats formats) {

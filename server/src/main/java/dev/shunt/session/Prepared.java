@@ -84,6 +84,11 @@ public final class Prepared {
         return command instanceof Command.Modify;
     }
 
+    /** Whether it calls a procedure, whose one parameter is a text. */
+    public boolean isProcedure() {
+        return command instanceof Command.Administer;
+    }
+
     /** An estimate of what a connection holds by keeping it. */
     public long keptBytes() {
         int columns =

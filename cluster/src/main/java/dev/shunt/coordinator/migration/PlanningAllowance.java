@@ -5,16 +5,25 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.form.PlanningLimit;
+import dev.shunt.sql.scan.TokenKind;
+import dev.shunt.sql.scan.TokenScanner;
+import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What planning one request may take of the coordinator. */
 record PlanningAllowance(long bytes, ThreadMeter meter) {
     static final PlanningAllowance OF_THIS_PROCESS =
             new PlanningAllowance(Runtime.getRuntime().maxMemory() / 4, ThreadMeter.ofThisProcess());
 
+    /** For its syntax tree and its bound form. */
+    private static final long BYTES_PER_TOKEN = 100;
+
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Duration TIME = Duration.ofMinutes(1);
     private static final Duration TIME_FOR_EACH_VIEW = Duration.ofMillis(250);
 
@@ -40,6 +49,37 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
                     }
                 },
                 planning);
+    }
+
+    /** Throws a {@link Refusal} if these texts are too large even to be parsed, unless the live graph is as large. */
+    void requireRoomToParse(Stream<String> texts, GraphVersion live) {
+        long tokens = texts.mapToLong(PlanningAllowance::tokensIn).sum();
+        if (tokens > bytes / BYTES_PER_TOKEN
+                && tokens
+                        > live.sources().stream()
+                                .mapToLong(file -> tokensIn(file.text()))
+                                .sum()) {
+            throw new Refusal(String.format(
+                    Locale.ROOT,
+                    "The definitions have %,d words, values and signs, and the coordinator has memory for %,d."
+                            + " Move long lists of values into tables, or give the nodes more --memory. Nothing was changed.",
+                    tokens,
+                    bytes / BYTES_PER_TOKEN));
+        }
+    }
+
+    private static long tokensIn(String text) {
+        var scanner = new TokenScanner(text, text.startsWith(BYTE_ORDER_MARK) ? 1 : 0, text.length());
+        long tokens = 0;
+        try {
+            for (scanner.advance(); scanner.kind() != TokenKind.END; scanner.advance()) {
+                tokens++;
+            }
+            return tokens;
+        } catch (SourceError _) {
+            // The parser gets no further either, and says why.
+            return tokens;
+        }
     }
 
     private static Refusal refusal(String limit) {

@@ -16,6 +16,7 @@ import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Merges a request with the live graph, and plans it. Safe from any thread. */
 final class RequestPlanner {
@@ -38,6 +39,7 @@ final class RequestPlanner {
      */
     PlannedChange plan(Journal journal, PlanRequest request, long nowMillis) {
         GraphVersion live = journal.live();
+        requireRoomToParse(request, live);
         GraphText liveText = parse(live.sources());
         GraphText folder = parse(request.sources());
         lastFolder = folder;
@@ -59,6 +61,15 @@ final class RequestPlanner {
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),
                 merge.kept());
+    }
+
+    private static void requireRoomToParse(PlanRequest request, GraphVersion live) {
+        List<DefinitionEdit> edits = request.edits().map(Edits::definitions).orElse(List.of());
+        Stream.of(
+                        request.sources().stream().map(SourceFile::text),
+                        edits.stream().flatMap(edit -> edit.sqlBefore().stream()),
+                        edits.stream().flatMap(edit -> edit.sqlAfter().stream()))
+                .forEach(texts -> PlanningAllowance.OF_THIS_PROCESS.requireRoomToParse(texts, live));
     }
 
     private Plan plan(Journal journal, Merge merge, PlanRequest request) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -54,6 +55,19 @@ class PlanningAllowanceTest {
         assertThat(apply(withChecksEvery(Duration.ofSeconds(10)), SMALL + subqueries(4))
                         .views())
                 .containsOnlyKeys("small", "large");
+    }
+
+    @Test
+    void aGraphIsTooLargeToParseByItsTokensAndNeverIfTheLiveOneIsAsLarge() {
+        var small = new PlanningAllowance(20_000, ThreadMeter.NONE);
+        String list = SMALL + "CREATE VIEW listed AS SELECT id FROM t WHERE id IN (" + "1,".repeat(100) + "1);";
+
+        small.requireRoomToParse(Stream.of("SELECT '" + "1,".repeat(100_000) + "'", "'unterminated"), live);
+        assertThatThrownBy(() -> small.requireRoomToParse(Stream.of(list), live))
+                .hasMessageContaining("memory for 200.");
+
+        apply(AMPLE, list);
+        small.requireRoomToParse(Stream.of(list), live);
     }
 
     @Test
