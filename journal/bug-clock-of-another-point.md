@@ -14,5 +14,12 @@ coordinator writes them from the migration's beginning.
 
 **Cost.** Both change what the ledger derives, so they wait for feature level 2, but for a rebuild's image, which is part of its plan.
 At level 1 a view that uses the time on read is refused while it is set aside. And no ledger may take the early ticks there, as those of 40f579d
-would not. So a hold or backfill that brings the first clock is refused before it starts (`FirstClock`, `SemanticsTest`). M11 remains for one that the old
-release admitted, and for a second after the cluster's own rebuild of a view that newly needs the clock.
+would not. So a hold or backfill that brings the first clock is refused before it starts (`FirstClock`, `SemanticsTest`).
+
+## A first clock that the old release admitted
+It cannot tick before its swap at level 1: a voter of 40f579d refuses those writes, and the ledgers would part. So its views are
+[withheld](bug-state-under-other-semantics.md#a-wrong-view-with-no-store-of-its-own-was-served) until an epoch holds a tick (`FirstTick`): in the schema `held` until
+`upgrade --finish`, and for a moment after the swap. The same goes for the cluster's own rebuild of a view that newly needs the clock.
+A coordinator that takes over in that very moment does not know of it, and serves the time of the plan until its own first tick.
+
+**Test.** `SemanticsTest.aFirstClockThatAnotherReleaseAdmittedIsNotReadUntilItHasTicked`.

@@ -33,12 +33,10 @@ that was down, or a quick `apply`, left it at level 1 until somebody ran `upgrad
   view that is set aside is built again.
 - More is built again than has to be: any view with a regular expression, `to_date`, a cast from text to a time, a decimal or JSON, a
   region's zone, or a product of decimals if some table has a `NUMERIC` without a scale.
-- At level 1 nothing can be recorded. Until `upgrade --finish`, each new coordinator plans the graph once before its first generation,
-  and builds those views again.
+- Until `upgrade --finish`, each new coordinator plans the graph once before its first generation.
 - A node reads all zones when it starts.
 
-**Not covered.** A wrong view with no store of its own is read in its old form until that migration has swapped: only stores can be set aside.
-If *all* nodes go back to the last release at once, it does not know what was built since.
+**Not covered.** If *all* nodes go back to the last release at once, it does not know what was built since.
 
 ## Right views were set aside, and their migrations rolled back
 **How it showed.** In `promises/run ./shunt upgrade`, a join of integers could not be read for 14 s, and its admitted migration was rolled back.
@@ -64,3 +62,33 @@ Of larkspur, parcels and bramble as 40f579d first plans them, nothing is set asi
 **Costs.** A component of `Semantics` at level 2. A coordinator that finds a view in another form plans the graph a second time before its first generation.
 A right view that uses the time and gains a check is built again too.
 Until it is replaced, which waits for any hold, a right view can still fail on rows that nothing uses, as it did before.
+
+## A wrong view with no store of its own was served
+**How it showed.** `SELECT body ->> 'name' FROM events`, as 40f579d planned it, gave NULL for a bad escape until its replacement had swapped. Behind a hold that could take weeks.
+
+**Cause.** Only stores can be set aside, and the ledger of level 1 has no place for anything else.
+
+**Fix.** Such a view is withheld by name, outside the ledger. Every coordinator already finds the doubtful views before its first generation. It now keeps
+their forms (`DoubtfulView`), also those in running migrations, and names them with each frontier whose version still has them (`WithheldViews`).
+A read is told that the view is catching up, as is one in the schema `held`, and `status` lists it. `FLUSH` does not wait for it. A hold makes way for the replacement, as for views that are set aside.
+
+**Test.** `SemanticsTest.aWrongViewWithNoStoreOfItsOwnIsNotReadUntilItIsReplaced`.
+
+**Costs.** The view cannot be read meanwhile, even if its rows were right. At level 1 a hold that is in the replacement's way is rolled back. The names travel as a group of
+no stores, so no format changes. A node that still runs 40f579d ignores that group and answers as it always did, as do all while such a node coordinates.
+
+## Every failover at level 1 assumed the worst
+**How it showed.** With all nodes upgraded, and `upgrade --finish` not yet run, each failover built every view with a regular expression again, and rolled back a migration to one.
+
+**Cause.** The coordinator could not tell whether the old release had run since the last one.
+
+**Fix.** At level 1 each epoch is published with a `SemanticsNote`, in a form that 40f579d keeps and ignores. A coordinator of that release publishes without it. So the
+stores are this release's if the last epoch has the note and no later generation has recorded a checkpoint. We first logged a step that is void in every release. No snapshot could hold that.
+
+**Tests.** `SemanticsTest.soItDoesAtTheFirstFeatureLevel` and the two after it, `LedgerTest`.
+
+**Cost.** Some 100 bytes in each published epoch, at level 1 only.
+
+**Still open.** What the old release has really built must be thrown away, and level 1 can do that only by a rollback. A ledger of 40f579d gives a number that has ended to no
+other migration. One that took its place under a new number would go live after a coordinator of that release could have told the client that nothing was changed, which is worse.
+The note is also ignored while a migration runs in a graph that stores `CHAR` columns, since 40f579d can begin a wrong patch of those without publishing anything.

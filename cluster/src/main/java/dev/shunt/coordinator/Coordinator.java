@@ -27,10 +27,12 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
 import dev.shunt.coordinator.traffic.DeleteLocks;
+import dev.shunt.coordinator.traffic.FirstTick;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
 import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
+import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.ToCoordinator;
@@ -58,6 +60,7 @@ final class Coordinator {
     private final WriteIntake writes;
     private final DeleteLocks locks;
     private final LoadKeeper loads;
+    private final FirstTick firstTick;
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
@@ -83,7 +86,9 @@ final class Coordinator {
         writes = new WriteIntake(term, roster, pace, generations);
         locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
-        reads = new ReadPoints(term, generations);
+        firstTick = new FirstTick(term);
+        var withheld = new WithheldViews(term, semantics, layouts, firstTick);
+        reads = new ReadPoints(term, generations, withheld);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, generations);
@@ -94,7 +99,7 @@ final class Coordinator {
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
-        monitor = new Monitor(term, roster, generations, pace);
+        monitor = new Monitor(term, roster, generations, pace, withheld);
         voters = new VoterKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
@@ -124,7 +129,7 @@ final class Coordinator {
     }
 
     CompletableFuture<WriteResult> write(WritePart part) {
-        return locks.submit(part);
+        return firstTick.watch(part, locks.submit(part));
     }
 
     DeleteLocks locks() {
@@ -207,6 +212,7 @@ final class Coordinator {
         membership.review();
         upgrades.review();
         semantics.review();
+        firstTick.review();
         if (semantics.isAdopted()) {
             migrations.review();
             queue.review();

@@ -71,9 +71,7 @@ public final class EventDrivenGateway implements Worker.Readers {
         }
 
         private Optional<SetAside> setAside(String relation) {
-            return frontier.publication().setAside().stream()
-                    .filter(group -> group.affects(catalog.relations().get(relation)))
-                    .findFirst();
+            return SetAside.firstFor(relation, catalog, frontier.publication().setAside());
         }
 
         /** One of the two epochs that a read during a large load has. */

@@ -44,7 +44,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private static final long TERM = 3;
@@ -100,16 +99,46 @@ class LedgerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M11: until the upgrade is finished, the first view with now() gets no ticks before its swap",
-            withExceptions = AssertionError.class)
-    void theFirstClockTicksBeforeItsSwapAtTheFirstFeatureLevel() {
+    void noLedgerTakesTicksBeforeTheSwapAtTheFirstFeatureLevelAsThoseOfItsReleaseDoNot() {
         apply(TERM, new Step.Reshape(new ClusterShape(List.of(), 1).atFeatureLevel(1)));
         startGeneration();
 
         begin(ORDERS + TOTALS + "CREATE VIEW seen AS SELECT amount, now() FROM totals;");
 
-        assertThat(ledger.state().catalogOfTheClock().tables().keySet()).contains(ClockTables.TICKS);
+        assertThat(ledger.state().catalogOfTheClock().tables().keySet()).doesNotContain(ClockTables.TICKS);
+    }
+
+    @Test
+    void aNoteOfSemanticsHoldsUntilAnotherReleaseHasPublishedOrSavedAnything() throws IOException {
+        startGeneration();
+        publishWith(SemanticsNote.addedTo(List.of()));
+        recordCheckpoint();
+        startGeneration();
+        restart();
+        assertThat(SemanticsNote.holdsIn(ledger.state())).isTrue();
+
+        recordCheckpoint();
+        assertThat(SemanticsNote.holdsIn(ledger.state())).isFalse();
+
+        publishWith(SemanticsNote.addedTo(List.of()));
+        assertThat(SemanticsNote.holdsIn(ledger.state())).isTrue();
+        startGeneration();
+        publishWith(List.of());
+        assertThat(SemanticsNote.holdsIn(ledger.state())).isFalse();
+    }
+
+    private void publishWith(List<SetAside> groups) {
+        var epoch = new EpochId(ledger.state().generation().number(), 1);
+        var publication =
+                new Publication(epoch, CommitPoint.START, 0, List.of(), Optional.empty(), List.of(), List.of(), groups);
+        apply(TERM, new Step.Publish(publication, 0));
+    }
+
+    private void recordCheckpoint() {
+        apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), List.of(), 0));
     }
 
     @Test

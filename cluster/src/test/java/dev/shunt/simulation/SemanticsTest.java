@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.shunt.admin.Problem;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Pacing;
+import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.gateway.EventDrivenGateway.Pinned;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.SemanticsNote;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.planner.GraphVersion;
@@ -25,7 +30,11 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
@@ -187,14 +196,9 @@ class SemanticsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K4: until the upgrade is finished, a failover rolls back a migration that uses a mended function",
-            withExceptions = AssertionError.class)
     void soItDoesAtTheFirstFeatureLevel() {
-        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
         SimulatedCluster cluster = rehearsal.cluster;
-        cluster.traffic.stop();
-        cluster.audits.migrations().expectOtherSemantics();
         var added = cluster.operator.addView("extra", "SELECT count(*) FROM orders WHERE amount::text ~ '1'");
         rehearsal.world.runUntil(
                 "its beginning",
@@ -204,6 +208,151 @@ class SemanticsTest {
         failOver(rehearsal);
 
         assertThat(rehearsal.await(added).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K4: until the upgrade is finished, a migration is rolled back if the old release has built a part of it with a mended function",
+            withExceptions = AssertionError.class)
+    void andThereIfAnotherReleaseHasBuiltAPartOfIt() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.audits.migrations().expectOtherSemantics();
+        var added = cluster.operator.addView("extra", "SELECT count(*) FROM orders WHERE amount::text ~ '1'");
+        rehearsal.world.runUntil(
+                "its beginning",
+                Calm.PATIENCE,
+                () -> !cluster.state().journal().running().isEmpty());
+
+        failOverAfterAnotherRelease(rehearsal);
+
+        assertThat(rehearsal.await(added).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void atTheFirstFeatureLevelAViewIsBuiltAgainOnlyIfAnotherReleaseMayHaveKeptIt() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        rehearsal.await(
+                rehearsal.cluster.operator.addView("extra", "SELECT count(*) FROM orders WHERE amount::text ~ '1'"));
+        List<StoreId> built = derivedStores(rehearsal);
+
+        failOver(rehearsal);
+        failOver(rehearsal);
+        assertThat(derivedStores(rehearsal)).isEqualTo(built);
+
+        rehearsal.cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        failOverAfterAnotherRelease(rehearsal);
+        assertThat(derivedStores(rehearsal)).hasSameSizeAs(built).isNotEqualTo(built);
+    }
+
+    @Test
+    void aWrongViewWithNoStoreOfItsOwnIsNotReadUntilItIsReplaced() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        rehearsal.cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        Journal journal = rehearsal.cluster.state().journal();
+        GraphVersion right = adding("SELECT amount > 1 FROM orders", journal).next();
+        Plan plan = adding("SELECT amount > 2 FROM orders", journal);
+        GraphVersion next = plan.next();
+        var views = new HashMap<>(next.views());
+        views.computeIfPresent(
+                "extra",
+                (name, old) -> new ViewDigest(right.views().get(name).text(), old.rows(), old.columns(), old.inputs()));
+        var wrong = new GraphVersion(
+                next.number(), right.sources(), next.catalog(), next.dataflow(), next.labels(), views, 0);
+        rehearsal.cluster.audits.migrations().expectReplanning();
+        begin(
+                new Plan(plan.tables(), plan.transition(), wrong, plan.nextFreeNumber(), plan.work()),
+                "extra",
+                rehearsal);
+        rehearsal.world.runFor(Duration.ofSeconds(2));
+
+        rehearsal.crashAWhile(rehearsal.cluster.log.leader().orElseThrow());
+
+        Pinned first = pin(rehearsal);
+        assertThat(first.frontier().publication().version()).isEqualTo(wrong.number());
+        assertThat(unreadableIn(first)).containsExactly("extra");
+        rehearsal.world.runFor(Duration.ofSeconds(20));
+        Pinned later = pin(rehearsal);
+        assertThat(unreadableIn(later)).isEmpty();
+        assertThat(later.catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
+    }
+
+    @Test
+    void aFirstClockThatAnotherReleaseAdmittedIsNotReadUntilItHasTicked() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        Plan plan = adding(
+                "SELECT amount, count(*), now() FROM orders GROUP BY 1",
+                cluster.state().journal());
+        cluster.audits.migrations().expectReplanning();
+        begin(plan, "extra", true, rehearsal);
+        rehearsal.world.runFor(Duration.ofSeconds(1));
+        failOver(rehearsal);
+
+        assertThat(unreadableIn(pin(rehearsal))).containsExactly("held.extra");
+        assertThat(rehearsal.await(cluster.operator.status()).setAside("held.extra"))
+                .isPresent();
+
+        rehearsal.await(cluster.operator.promote(rehearsal.migration().id()));
+        assertThat(unreadableIn(pin(rehearsal))).containsExactly("extra");
+
+        rehearsal.await(client(rehearsal).tick(plan.next().catalog().tables().get(ClockTables.TICKS)));
+        assertThat(unreadableIn(pin(rehearsal))).isEmpty();
+    }
+
+    private static Pinned pin(Rehearsal rehearsal) {
+        EventDrivenGateway gateway = client(rehearsal).gateway();
+        Pinned pinned = rehearsal.await(gateway.pin(new FindFrontier(CommitPoint.START, true)));
+        gateway.release(pinned);
+        return pinned;
+    }
+
+    /** Of a node that is up, though the coordinator has just been struck. */
+    private static Client client(Rehearsal rehearsal) {
+        SimulatedCluster cluster = rehearsal.cluster;
+        return cluster.nodes().stream()
+                .map(cluster::member)
+                .filter(member -> member.process().isAlive())
+                .findFirst()
+                .orElseThrow()
+                .client();
+    }
+
+    private static List<String> unreadableIn(Pinned pinned) {
+        return pinned.catalog().relations().keySet().stream()
+                .filter(pinned::isUnreadable)
+                .toList();
+    }
+
+    /** Every node runs this release, and nobody has finished the upgrade. */
+    private static Rehearsal upgradedAtTheFirstFeatureLevel() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        rehearsal.cluster.traffic.stop();
+        rehearsal.cluster.upgraded.addAll(rehearsal.cluster.nodes());
+        failOver(rehearsal);
+        return rehearsal;
+    }
+
+    /** The last epoch is published as an earlier release does it. */
+    private static void failOverAfterAnotherRelease(Rehearsal rehearsal) {
+        SimulatedCluster cluster = rehearsal.cluster;
+        Publication last = cluster.state().published();
+        var plain = new Publication(
+                new EpochId(last.epoch().generation(), Long.MAX_VALUE),
+                last.point(),
+                last.version(),
+                last.failures(),
+                last.freeze(),
+                last.held(),
+                last.filled());
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Publish(plain, 0)));
+        rehearsal.world.runUntil("the other release", Calm.PATIENCE, () -> !SemanticsNote.holdsIn(cluster.state()));
+        failOver(rehearsal);
     }
 
     @Test
@@ -262,10 +411,14 @@ class SemanticsTest {
 
     /** Only its check shows the quotient. */
     private static Plan addingAViewThatDividesBy(String divisor, Journal journal) {
+        return adding(
+                "SELECT customer FROM (SELECT customer, sum(1 / (%s)) FROM orders GROUP BY 1) o".formatted(divisor),
+                journal);
+    }
+
+    private static Plan adding(String query, Journal journal) {
         var sources = new ArrayList<>(journal.live().sources());
-        sources.add(new SourceFile("extra.sql", """
-                CREATE MATERIALIZED VIEW extra AS
-                SELECT customer FROM (SELECT customer, sum(1 / (%s)) FROM orders GROUP BY 1) o;""".formatted(divisor)));
+        sources.add(new SourceFile("extra.sql", "CREATE MATERIALIZED VIEW extra AS %s;".formatted(query)));
         var options = new PlanOptions(false, false, false, Optional.empty());
         return new Planner().plan(journal.live(), sources, options, journal.firstFreeNumber());
     }
@@ -333,11 +486,15 @@ class SemanticsTest {
     }
 
     private static void begin(Plan plan, String view, Rehearsal rehearsal) {
+        begin(plan, view, false, rehearsal);
+    }
+
+    private static void begin(Plan plan, String view, boolean hold, Rehearsal rehearsal) {
         Journal journal = rehearsal.cluster.state().journal();
         GraphVersion live = journal.live();
         var migration = new Migration(
                 journal.lastMigration() + 1,
-                new Submission("other", "", "ann", Optional.empty(), Optional.empty(), false, false, 0),
+                new Submission("other", "", "ann", Optional.empty(), Optional.empty(), false, hold, 0),
                 plan,
                 PlanFootprint.of(live, plan, Set.of(view)),
                 List.of(),

@@ -6,6 +6,7 @@ import dev.shunt.expression.builtin.Texts;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -31,6 +32,34 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
         Cause(SqlState state) {
             this.state = state;
         }
+    }
+
+    /**
+     * Views that must not be read, though none of their stores has stopped. The first feature level has no other place for
+     * their names than a freeze, which its nodes ignore in a group without stores. No ledger holds such a group.
+     */
+    public static SetAside withholding(List<String> views, String reason, long sinceMillis) {
+        var names = new Freeze(CommitPoint.START, List.copyOf(views), Map.of(), 0);
+        return new SetAside(List.of(), Cause.HEAVY_WRITE, reason, sinceMillis, Optional.of(names));
+    }
+
+    /** The group that decides how a read of the table or view is answered. One that is withheld is not read at a freeze either. */
+    public static Optional<SetAside> firstFor(String name, Catalog catalog, List<SetAside> groups) {
+        Catalog.Readable view = catalog.relations().get(name);
+        Optional<SetAside> first = groups.stream()
+                .filter(group -> view != null && group.affects(view))
+                .findFirst();
+        return first.filter(group -> group.freeze.isEmpty())
+                .or(() -> groups.stream()
+                        .filter(group -> group.withheld().contains(name))
+                        .map(group -> group.with(Optional.empty()))
+                        .findFirst())
+                .or(() -> first);
+    }
+
+    /** Empty unless it is from {@link #withholding}. */
+    public List<String> withheld() {
+        return freeze.filter(_ -> stores.isEmpty()).map(Freeze::views).orElse(List.of());
     }
 
     /** If not, the views have failed, and somebody must mend the rows or the definitions. */

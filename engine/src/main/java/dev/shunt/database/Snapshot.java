@@ -32,12 +32,9 @@ public interface Snapshot extends AutoCloseable {
     /** The stores that are not kept fresh at this point, oldest first. */
     List<SetAside> setAside();
 
-    /** The first group of those that the table or view reads from. It decides how a read is answered. */
+    /** The first group of those that the table or view reads from, or is withheld by. It decides how a read is answered. */
     default Optional<SetAside> setAside(String name) {
-        Catalog.Readable view = catalog().relations().get(name);
-        return setAside().stream()
-                .filter(group -> view != null && group.affects(view))
-                .findFirst();
+        return SetAside.firstFor(name, catalog(), setAside());
     }
 
     /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */

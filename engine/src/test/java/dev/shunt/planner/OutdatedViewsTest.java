@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a version that 40f579d has planned. Its text lies beside it. */
 class OutdatedViewsTest {
@@ -54,12 +53,12 @@ class OutdatedViewsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "K4: a view with no store of its own cannot be stopped, and is read as it was planned until it is replaced",
-            withExceptions = AssertionError.class)
-    void soIsOneWithNoStoreOfItsOwn() {
-        assertThat(stopped()).contains("stateless");
+    void oneWithNoStoreOfItsOwnIsKnownInEachVersionUntilItIsPlannedAgain() {
+        Plan again = new Planner().plan(old, old.sources(), OutdatedViews.OPTIONS, FREE_NUMBER);
+
+        assertThat(DoubtfulView.of("stateless", old).isIn(addingAView().next())).isTrue();
+        assertThat(outdatedIn(old).doubtful())
+                .noneMatch(view -> DoubtfulView.of(view, old).isIn(again.next()));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -7,6 +8,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.Pruning;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +33,25 @@ public record GraphVersion(
 
     public boolean retainsPrior() {
         return retainMillis > 0;
+    }
+
+    public boolean hasClock() {
+        return catalog.tables().containsKey(ClockTables.TICKS);
+    }
+
+    /** These tables or views, and all that read one, however indirectly. */
+    public Set<String> withReaders(Collection<String> names) {
+        var found = new HashSet<>(names);
+        int known;
+        do {
+            known = found.size();
+            views.forEach((view, digest) -> {
+                if (digest.inputs().stream().anyMatch(found::contains)) {
+                    found.add(view);
+                }
+            });
+        } while (found.size() > known);
+        return found;
     }
 
     /** The same version, with only the state that it needs itself. */

@@ -53,6 +53,11 @@ public record Plan(
         return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
     }
 
+    /** Whether it may be read long after it was made, as it is held or has live rows to go through. */
+    public boolean outlastsItsTime(boolean hold) {
+        return hold || tables.stream().anyMatch(table -> !table.readsFrom().isEmpty());
+    }
+
     /** How many of the live tables and views it does not list. */
     public int untouchedOf(GraphVersion live) {
         var names = new HashSet<>(live.catalog().relations().keySet());

@@ -4,7 +4,6 @@ import dev.shunt.algebra.ClockTables;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.Type;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ final class UncheckedViews {
     /** With their readers, which fail with them. {@code next} has the same text as {@code live}. */
     static Set<String> of(List<String> changed, GraphVersion live, GraphVersion next) {
         Map<StoreId, Store> stores = next.dataflow().storesById();
-        Set<String> usingTime = withReaders(List.of(ClockTables.LATEST), next);
+        Set<String> usingTime = next.withReaders(List.of(ClockTables.LATEST));
         var found = new HashSet<String>();
         for (String view : changed) {
             var gained = new HashSet<>(checksOf(view, next));
@@ -35,26 +34,12 @@ final class UncheckedViews {
                 found.add(view);
             }
         }
-        return withReaders(found, next);
+        return next.withReaders(found);
     }
 
     private static List<StoreId> checksOf(String view, GraphVersion version) {
         return Stream.ofNullable(version.catalog().relations().get(view))
                 .flatMap(readable -> readable.checks().stream())
                 .toList();
-    }
-
-    private static Set<String> withReaders(Collection<String> views, GraphVersion version) {
-        var found = new HashSet<>(views);
-        int known;
-        do {
-            known = found.size();
-            version.views().forEach((view, digest) -> {
-                if (digest.inputs().stream().anyMatch(found::contains)) {
-                    found.add(view);
-                }
-            });
-        } while (found.size() > known);
-        return found;
     }
 }

@@ -1,7 +1,6 @@
 package dev.shunt.session;
 
 import dev.shunt.database.Freeze;
-import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.value.SqlException;
@@ -23,16 +22,20 @@ final class FrozenViews {
                 .ifPresent(freeze -> admit(names, freeze, snapshot, client));
     }
 
-    /** The tables and views that are behind a large transaction, or are set aside and have yet to catch up. */
+    /**
+     * The tables and views that are behind a large transaction, or are set aside and have yet to catch up. One that is only withheld
+     * lacks no write, and may stay so for as long as a hold lasts.
+     */
     static List<String> catchingUp(Snapshot snapshot) {
         Set<String> loading =
                 snapshot.unfinishedLoad().map(UnfinishedLoad::affected).orElse(Set.of());
-        return snapshot.setAside().isEmpty() && loading.isEmpty()
+        return snapshot.setAside().stream().allMatch(group -> group.stores().isEmpty()) && loading.isEmpty()
                 ? List.of()
                 : snapshot.catalog().relations().keySet().stream()
                         .filter(name -> loading.contains(name)
                                 || snapshot.setAside(name)
-                                        .filter(SetAside::isCatchingUp)
+                                        .filter(group -> group.isCatchingUp()
+                                                && !group.stores().isEmpty())
                                         .isPresent())
                         .sorted()
                         .toList();

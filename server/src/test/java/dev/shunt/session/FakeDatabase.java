@@ -82,6 +82,7 @@ public final class FakeDatabase implements Database {
     private Catalog recent;
     private Write lastWrite;
     private volatile boolean reserved;
+    private volatile List<SetAside> setAside = List.of();
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
     private Runnable beforeLookup = () -> {};
@@ -371,6 +372,10 @@ public final class FakeDatabase implements Database {
         }
     }
 
+    public void withhold(String view) {
+        setAside = List.of(SetAside.withholding(List.of(view), "it is in doubt", 0));
+    }
+
     private final class ListLoad implements Load {
         private final List<RowChange> changes = new ArrayList<>();
         private final List<Write.KeyRead> reads = new ArrayList<>();
@@ -454,7 +459,7 @@ public final class FakeDatabase implements Database {
 
         @Override
         public List<SetAside> setAside() {
-            return List.of();
+            return setAside;
         }
 
         @Override

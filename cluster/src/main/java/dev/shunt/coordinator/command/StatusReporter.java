@@ -8,11 +8,13 @@ import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Interim;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
@@ -34,8 +36,16 @@ final class StatusReporter {
     private final Generations generations;
     private final LagMeter lag;
     private final LagMeter loadLag;
+    private final WithheldViews withheld;
 
-    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag, LagMeter loadLag) {
+    StatusReporter(
+            LeaderTerm term,
+            Roster roster,
+            Generations generations,
+            LagMeter lag,
+            LagMeter loadLag,
+            WithheldViews withheld) {
+        this.withheld = withheld;
         this.loadLag = loadLag;
         this.lag = lag;
         this.term = term;
@@ -93,18 +103,23 @@ final class StatusReporter {
                                 freeze.secondsLeft(term.loop().wallMillis()))),
                 sources,
                 Stream.concat(
-                                term
-                                        .ledger()
-                                        .setAside()
-                                        .withViewsIn(state.journal().live())
-                                        .stream()
-                                        .map(group -> describe(group, catalog)),
+                                setAside(state),
                                 term.ledger().interim().stream()
                                         .map(interim -> describe(interim, catalog))
                                         .filter(stale -> !stale.views().isEmpty()))
                         .toList(),
                 awaiting(),
                 term.ledger().interim().map(_ -> describeLoad()));
+    }
+
+    private Stream<StatusApi.StaleViews> setAside(ClusterState state) {
+        GraphVersion live = state.journal().live();
+        List<SetAside> stopped = term.ledger().setAside().withViewsIn(live);
+        Stream<SetAside> unread =
+                generations.isServing() ? withheld.at(term.ledger().latest()).stream() : Stream.empty();
+        return Stream.concat(
+                stopped.stream().map(group -> describe(group, Downstream.views(group.stores(), live.catalog()))),
+                unread.map(group -> describe(group.with(Optional.empty()), group.withheld())));
     }
 
     private StatusApi.StaleViews describe(Interim interim, Catalog catalog) {
@@ -125,9 +140,9 @@ final class StatusReporter {
                         term.ledger().queuedRows());
     }
 
-    private StatusApi.StaleViews describe(SetAside group, Catalog catalog) {
+    private StatusApi.StaleViews describe(SetAside group, List<String> views) {
         return new StatusApi.StaleViews(
-                Downstream.views(group.stores(), catalog),
+                views,
                 !group.isCatchingUp(),
                 group.reason(),
                 group.freeze().map(freeze -> freeze.point().position()),

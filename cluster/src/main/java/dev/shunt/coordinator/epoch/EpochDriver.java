@@ -5,6 +5,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
@@ -17,6 +18,7 @@ import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.SemanticsNote;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
@@ -26,6 +28,7 @@ import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
+import dev.shunt.topology.Format;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -329,6 +332,7 @@ final class EpochDriver {
                         .toList());
         if (publishable && (writes.load().isEmpty() || !caughtUp || loadFeed.needsInterim())) {
             caughtUp = true;
+            List<SetAside> setAside = work.setAside().published(work.journal());
             var publication = new Publication(
                     epoch,
                     point,
@@ -340,7 +344,9 @@ final class EpochDriver {
                             .filter(MigrationBuild::isComplete)
                             .map(MigrationBuild::migration)
                             .toList(),
-                    work.setAside().published(work.journal()));
+                    term.shape().featureLevel() == Format.FIRST_FEATURE_LEVEL
+                            ? SemanticsNote.addedTo(setAside)
+                            : setAside);
             long now = term.loop().wallMillis();
             workers.record(
                     writes.load()

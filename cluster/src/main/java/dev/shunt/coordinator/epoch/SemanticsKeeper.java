@@ -11,7 +11,9 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.SemanticsNote;
 import dev.shunt.ledger.Step;
+import dev.shunt.planner.DoubtfulView;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.OutdatedViews;
@@ -37,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * Sees to it that no store is kept under other {@link Semantics} than built it.
  *
  * <p>A new coordinator first adopts its own: it sets aside whatever those in the ledger may have computed differently, and
- * then records its own in their place. At feature level 1 they cannot be recorded, so every coordinator assumes the worst.
+ * then records its own in their place. At feature level 1 it can only leave a {@link SemanticsNote}, and
+ * assumes the worst if it finds none.
  * A view that they have only planned differently stays live, and is its {@link Inheritance}.
  * After that, whatever some shard's leader would compute differently stays set aside until the nodes agree.
  */
@@ -55,7 +58,7 @@ public final class SemanticsKeeper {
     private record Answer(long incarnation, Optional<Semantics> differing) {}
 
     /** Of the journal as it was at one revision. */
-    private record Outdated(long revision, OutdatedViews live, Set<Long> migrations) {}
+    private record Outdated(long revision, OutdatedViews live, Set<Long> migrations, Set<DoubtfulView> doubtful) {}
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -107,6 +110,16 @@ public final class SemanticsKeeper {
         }
     }
 
+    /** A note says nothing of plans, and an earlier release may have begun a wrong patch since, without publishing anything. */
+    private Semantics earlier(Journal journal) {
+        Semantics logged = term.ledger().semantics();
+        boolean isNoted = logged.equals(Semantics.UNRECORDED)
+                && SemanticsNote.holdsIn(term.state())
+                && (journal.inTransition().isEmpty()
+                        || OutdatedViews.perhapsPatchedWrongly(journal.live()).isEmpty());
+        return isNoted ? own.inheritingPlans() : logged;
+    }
+
     private void noteRecorded() {
         recorded = Optional.of(term.ledger().semantics())
                 .filter(logged -> logged.equals(own) || logged.equals(own.inheritingPlans()));
@@ -133,8 +146,8 @@ public final class SemanticsKeeper {
     }
 
     private void adopt() {
-        Semantics before = term.ledger().semantics();
         Journal journal = term.state().journal();
+        Semantics before = earlier(journal);
         noteRecorded();
         if (before.equals(own) || journal.lastMigration() == 0) {
             adopted = true;
@@ -169,19 +182,42 @@ public final class SemanticsKeeper {
         return inheritance;
     }
 
+    /** They must not be read, also if no store of theirs could be set aside. A later version may have them still. */
+    public Set<DoubtfulView> doubtful() {
+        return outdated.filter(_ -> inheritance.isPresent())
+                .map(Outdated::doubtful)
+                .orElse(Set.of());
+    }
+
     public void plannedAgain() {
         inheritance = Optional.empty();
     }
 
     private Outdated findOutdated(Journal journal) {
         var migrations = new HashSet<Long>();
-        for (RunningMigration current : journal.inTransition()) {
-            List<String> views = outdatedIn(current.plan().next(), journal).doubtful();
-            if (current.plan().tables().stream().map(TableChange::name).anyMatch(views::contains)) {
+        var doubtful = new LinkedHashSet<DoubtfulView>();
+        OutdatedViews live = examine(journal.live(), journal, doubtful);
+        for (RunningMigration current : journal.running()) {
+            if (current.swapped()) {
+                continue;
+            }
+            List<String> views =
+                    examine(current.plan().next(), journal, doubtful).doubtful();
+            current.plan()
+                    .rebuild()
+                    .ifPresent(rebuild -> examine(rebuild.restoration().next(), journal, doubtful));
+            if (journal.inTransition().contains(current)
+                    && current.plan().tables().stream().map(TableChange::name).anyMatch(views::contains)) {
                 migrations.add(current.migration().id());
             }
         }
-        return new Outdated(journal.revision(), outdatedIn(journal.live(), journal), migrations);
+        return new Outdated(journal.revision(), live, migrations, doubtful);
+    }
+
+    private OutdatedViews examine(GraphVersion version, Journal journal, Set<DoubtfulView> doubtful) {
+        OutdatedViews found = outdatedIn(version, journal);
+        found.doubtful().forEach(view -> doubtful.add(DoubtfulView.of(view, version)));
+        return found;
     }
 
     /** Slow, and safe from any thread. */

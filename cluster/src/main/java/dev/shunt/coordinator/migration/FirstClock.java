@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.algebra.ClockTables;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
@@ -16,17 +15,11 @@ final class FirstClock {
     /** One that edits nothing only builds live views again, and cannot be refused. */
     static Optional<String> refusal(PlannedChange planned, boolean hold, GraphVersion live, ClusterShape shape) {
         boolean wouldStandStill = shape.featureLevel() == Format.FIRST_FEATURE_LEVEL
-                && !hasClock(live)
-                && hasClock(planned.plan().next())
-                && (hold
-                        || planned.plan().tables().stream()
-                                .anyMatch(table -> !table.readsFrom().isEmpty()));
+                && !live.hasClock()
+                && planned.plan().next().hasClock()
+                && planned.plan().outlastsItsTime(hold);
         return wouldStandStill && !planned.edits().isEmpty() ? Optional.of("""
                 The first view that uses the time would stand still until it is live, as the cluster is at feature level 1. Nothing was changed.
                 Run shunt upgrade --finish once all nodes run the new release, or first apply a view such as SELECT now() by itself.""") : Optional.empty();
-    }
-
-    private static boolean hasClock(GraphVersion version) {
-        return version.catalog().tables().containsKey(ClockTables.TICKS);
     }
 }

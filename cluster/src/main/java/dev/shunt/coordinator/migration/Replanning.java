@@ -34,6 +34,7 @@ public final class Replanning {
     private Optional<Inheritance> left = Optional.empty();
     private Optional<String> lastToken = Optional.empty();
     private Duration triedAt = Duration.ZERO;
+    private int triedAtLevel;
     private int attempts;
     private boolean busy;
 
@@ -94,7 +95,9 @@ public final class Replanning {
         boolean waitsForAHold = live.doubtful().isEmpty()
                 && journal.running().stream()
                         .anyMatch(running -> running.migration().hold());
-        return (lastToken.isEmpty() || term.loop().since(triedAt).compareTo(pause) >= 0)
+        return (lastToken.isEmpty()
+                        || triedAtLevel != term.shape().featureLevel()
+                        || term.loop().since(triedAt).compareTo(pause) >= 0)
                 && !waitsForAHold
                 && !semantics.isDisputed()
                 && term.ledger().setAside().withViewsIn(journal.live()).stream().noneMatch(SetAside::isCatchingUp)
@@ -109,6 +112,7 @@ public final class Replanning {
         attempts = lastToken.isEmpty() ? 0 : attempts + 1;
         lastToken = Optional.of(request.token());
         triedAt = term.loop().now();
+        triedAtLevel = term.shape().featureLevel();
         busy = true;
         term.await(
                 apply.apply(request),

@@ -18,6 +18,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
+import dev.shunt.planner.GraphVersion;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -96,7 +97,8 @@ public final class SetAsideRebuilds {
         Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
-        boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp);
+        boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp)
+                || isAnyWithheld(journal.live(), setAside);
         own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal, readersWait));
         madeWay.removeIf(
                 id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
@@ -114,6 +116,14 @@ public final class SetAsideRebuilds {
         } else if (serving && isDue(setAside.all())) {
             begin(journal, setAside.nextToBuild(journal));
         }
+    }
+
+    /** Nobody waits for one that has failed. */
+    private boolean isAnyWithheld(GraphVersion live, SetAsides setAside) {
+        return semantics.doubtful().stream()
+                .anyMatch(view -> view.isIn(live)
+                        && SetAside.firstFor(view.name(), live.catalog(), setAside.all())
+                                .isEmpty());
     }
 
     /** With no edits, it keeps whatever goes live while it is planned or queued. */

@@ -31,13 +31,15 @@ public final class ReadPoints {
 
     private final LeaderTerm term;
     private final Generations generations;
+    private final WithheldViews withheld;
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
     private boolean confirming;
     private Optional<CommitPoint> loadWasAt = Optional.empty();
     private Duration loadMovedAt = Duration.ZERO;
 
-    public ReadPoints(LeaderTerm term, Generations generations) {
+    public ReadPoints(LeaderTerm term, Generations generations, WithheldViews withheld) {
+        this.withheld = withheld;
         this.term = term;
         this.generations = generations;
     }
@@ -88,10 +90,10 @@ public final class ReadPoints {
         // before.
         Optional<Interim> interim = term.ledger().interim();
         ClusterState state = term.state();
-        Optional<Frontier> whole = Optional.of(new Frontier(
-                        withoutEndedHolds(state.published(), state),
-                        state.generation().leaders()))
-                .filter(_ -> isOfThisGeneration(state.published(), state));
+        Optional<Frontier> whole = Optional.of(state.published())
+                .filter(published -> isOfThisGeneration(published, state))
+                .map(published -> new Frontier(
+                        forReads(published, state), state.generation().leaders()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state) : whole;
@@ -103,15 +105,25 @@ public final class ReadPoints {
     }
 
     /** Empty if reads have turned to a later version since; the next epoch will be of that. */
-    private static Optional<Frontier> frontierAt(Interim interim, ClusterState state) {
+    private Optional<Frontier> frontierAt(Interim interim, ClusterState state) {
         Publication now = withoutEndedHolds(interim.publication(), state);
         Optional<Publication> before = Optional.of(withoutEndedHolds(state.published(), state))
                 .filter(earlier -> isOfThisGeneration(earlier, state)
                         && earlier.point().equals(interim.from())
                         && FetchLayout.of(earlier).equals(FetchLayout.of(now)));
-        return Optional.of(new Frontier(now, state.generation().leaders(), Optional.of(interim), before))
+        return Optional.of(now)
                 .filter(_ -> isOfThisGeneration(now, state)
-                        && now.version() >= state.published().version());
+                        && now.version() >= state.published().version())
+                .map(_ -> new Frontier(
+                        forReads(now, state),
+                        state.generation().leaders(),
+                        Optional.of(interim),
+                        before.map(earlier -> forReads(earlier, state))));
+    }
+
+    private Publication forReads(Publication publication, ClusterState state) {
+        Publication current = withoutEndedHolds(publication, state);
+        return current.withholding(withheld.at(current));
     }
 
     /** Nobody could get the layout of a hold that has ended, and reads must not have to wait for the next epoch. */

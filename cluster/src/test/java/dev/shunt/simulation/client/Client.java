@@ -19,6 +19,9 @@ import dev.shunt.simulation.audit.ReadAudit;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.ZonedTimestamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +116,15 @@ public final class Client {
                                             Optional.of(manifest))));
         }
         return commit(puts, pieces, conditions);
+    }
+
+    /** As the coordinator's node does each second, in a table that the model does not know. */
+    public CompletableFuture<Outcome> tick(Catalog.Writable ticks) {
+        Object[] row = {new ZonedTimestamp(0)};
+        var block = new ChangeBlock.Builder();
+        block.add(new RowChange(ticks.store().id(), KeyCodec.encode(row), RowCodec.encode(row)));
+        var conditions = new WritePart.Conditions(new long[] {WritePart.fingerprint(ticks)}, KeysRead.NONE);
+        return commit(List.of(), List.of(block.build()), conditions);
     }
 
     /** Writes rows blindly, as a load of one slice. */

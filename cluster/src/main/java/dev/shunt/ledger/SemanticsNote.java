@@ -1,0 +1,42 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Semantics;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.protocol.Publication;
+import dev.shunt.value.Lists;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What {@link Step.AdoptSemantics} says, in a way that the first feature level can bear: each epoch is published with a group of
+ * no stores, whose reason is a hash of the coordinator's semantics. Such a group affects no view, in any release.
+ *
+ * <p>Safety: a coordinator publishes only once it has adopted its semantics, so the note is true of that generation and of the
+ * checkpoint that it began with. A coordinator of an earlier release publishes without it, and what it computes outlasts it only
+ * in a checkpoint of a later generation.
+ */
+public final class SemanticsNote {
+    private static final SetAside OWN = of(Semantics.ofThisProcess());
+
+    private SemanticsNote() {}
+
+    /** The groups to publish. */
+    public static List<SetAside> addedTo(List<SetAside> groups) {
+        return Lists.concatenate(groups, List.of(OWN));
+    }
+
+    /** Whether every store in the checkpoint that is not set aside is as this process would have computed it. */
+    public static boolean holdsIn(ClusterState state) {
+        Publication last = state.published();
+        return last.setAside().contains(OWN)
+                && state.checkpoint().id().generation() <= last.epoch().generation();
+    }
+
+    private static SetAside of(Semantics semantics) {
+        Identity hash = Identity.of(semantics.version() + " " + new TreeMap<>(semantics.zones()));
+        String reason = "semantics %016x%016x".formatted(hash.high(), hash.low());
+        return new SetAside(List.of(), SetAside.Cause.HEAVY_WRITE, reason, 0, Optional.empty());
+    }
+}
