@@ -14,8 +14,18 @@ now draws again until every edited view has had rows, within its three draws.
 Under a filter on `md5` it counts up to 250,000 for a value that passes. Views of the time are compared too: the ticks are drawn like any
 table's rows, and both the view and its definition are read at the latest.
 
-**Still let by.** A view that stays empty for another reason, such as a test of several columns at once. No search can reach every view: a row for
-`md5(x) = '...'` is a preimage of that hash.
+## Filters on a hash
+A row for `md5(x) = '...'` is a preimage of that hash, so no search finds one. But the planner knows nothing of `md5`, and a right plan stays right with any other function
+in its place. If views have stayed empty, the rehearsal is repeated with an `EasyHash`, which gives most texts one of the hashes that the graph looks for, or the text itself.
+Constants keep their hashes, as the planner may have computed those. A difference that shows only so leads to a safer plan, and never to a refusal.
+
+**Tests.** `RehearsingPlannerTest.rowsAreFoundThatHaveAGivenHash` and `aWrongPatchIsFoundBehindAHash`.
+
+**Cost.** Up to six more draws within the same time limit, only where `md5` is used. None of the workloads uses it.
+
+**Still let by.** A view that stays empty for another reason, such as `HAVING count(*) > 1000` or a narrow test of several columns at once. Whether any rows reach a view cannot be decided in general.
+- Comparisons can have no stand-in. The planner proves one filter from another, so a right plan would differ.
+- We did not fall back to a plan without shortcuts where nothing was shown. That plan is as little rehearsed, and it is dearer. And as a rehearsal can be cut short, `plan` and `apply` could disagree.
 
 **Tests.** `wider-char-*.sql` and `subquery-over-equal-chars.sql` in `EditCasesTest`; `RehearsingPlannerTest.rowsAreFoundThatPassANarrowFilter`.
 

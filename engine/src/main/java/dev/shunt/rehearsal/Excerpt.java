@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -54,6 +55,32 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 withFills(only(needed, live.dataflow()), plan.nextFreeNumber()),
                 only(needed, plan.transition()),
                 only(needed, next.dataflow()));
+    }
+
+    /** With every expression changed, in the definitions and in all three dataflows. */
+    Excerpt rewrite(UnaryOperator<Expression> change) {
+        return new Excerpt(
+                views.stream()
+                        .map(view -> new ViewDefinition(
+                                view.name(), view.fields(), view.query().rewrite(change), view.sql()))
+                        .toList(),
+                rewrite(before, change),
+                rewrite(transition, change),
+                rewrite(after, change));
+    }
+
+    private static Dataflow rewrite(Dataflow dataflow, UnaryOperator<Expression> change) {
+        UnaryOperator<StoreInput> changed =
+                input -> new StoreInput(input.flow().rewrite(change), input.accumulators(), input.fill());
+        return new Dataflow(dataflow.stores().stream()
+                .map(store -> store instanceof Store.Derived derived
+                        ? Stores.like(
+                                derived,
+                                store.id(),
+                                derived.inputs().stream().map(changed).toList(),
+                                derived.forkOf())
+                        : store)
+                .toList());
     }
 
     /** With the clock's, if a read takes the time from it. */

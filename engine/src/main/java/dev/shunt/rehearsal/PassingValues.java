@@ -67,7 +67,7 @@ final class PassingValues {
         return found;
     }
 
-    private static boolean hashes(Expression filter) {
+    static boolean hashes(Expression filter) {
         return filter instanceof Expression.Call call
                 && (call.function() == Function.MD5 || call.arguments().stream().anyMatch(PassingValues::hashes));
     }

@@ -1,10 +1,12 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.algebra.Graph;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +36,7 @@ public final class Rehearser {
 
     private final GraphVersion live;
     private final Plan plan;
+    private final Graph desired;
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
@@ -41,6 +44,7 @@ public final class Rehearser {
     public Rehearser(GraphVersion live, Plan plan, Graph desired) {
         this.live = live;
         this.plan = plan;
+        this.desired = desired;
         this.excerpt = Excerpt.of(live, plan, desired, MOST_VIEWS);
     }
 
@@ -48,11 +52,49 @@ public final class Rehearser {
     public RehearsalOutcome rehearse(Duration limit) {
         return within(
                 limit,
-                () -> IntStream.range(0, MOST_DRAWS)
-                        .takeWhile(_ -> !hasComparedMost())
-                        .mapToObj(draw -> run(draw == 0 ? ValueMix.AWKWARD : ValueMix.PLAIN, draw))
-                        .flatMap(Optional::stream)
-                        .findFirst());
+                () -> run(ValueMix.AWKWARD, 0)
+                        .or(this::runWithEasyHashes)
+                        .or(() -> IntStream.range(1, MOST_DRAWS)
+                                .takeWhile(_ -> !hasComparedMost())
+                                .mapToObj(draw -> run(ValueMix.PLAIN, draw))
+                                .flatMap(Optional::stream)
+                                .findFirst()));
+    }
+
+    private Optional<RehearsalOutcome.Failed> runWithEasyHashes() {
+        if (hasComparedAll()) {
+            return Optional.empty();
+        }
+        for (EasyHash hash : EasyHash.of(excerpt, desired)) {
+            GraphVersion next = withHash(hash, plan.next());
+            for (int draw = 0;
+                    draw < MOST_DRAWS && !(hash.isLookedFor() ? hasComparedAll() : hasComparedMost());
+                    draw++) {
+                Optional<RehearsalOutcome.Failed> failed = run(next, excerpt.rewrite(hash), ValueMix.PLAIN, draw);
+                if (failed.isPresent()) {
+                    return failed.map(wrong -> new RehearsalOutcome.Failed(
+                            wrong.view(), wrong.problem() + ", with another function for md5", wrong.reproduction()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A run takes only the catalog's flows from it. */
+    private static GraphVersion withHash(EasyHash hash, GraphVersion version) {
+        var relations = new LinkedHashMap<>(version.catalog().relations());
+        relations.replaceAll((_, readable) -> new Catalog.Readable(
+                readable.fields(),
+                readable.flows().stream().map(flow -> flow.rewrite(hash)).toList(),
+                readable.checks()));
+        return new GraphVersion(
+                version.number(),
+                version.sources(),
+                new Catalog(version.catalog().tables(), relations),
+                version.dataflow(),
+                version.labels(),
+                version.views(),
+                version.retainMillis());
     }
 
     /** With only such values as leave no doubt about the right answer. */
@@ -65,6 +107,10 @@ public final class Rehearser {
                         .findFirst());
     }
 
+    private boolean hasComparedAll() {
+        return compared.size() == excerpt.views().size();
+    }
+
     /** A view that stayed empty has shown nothing, and one whose text is edited has the most to show. */
     private boolean hasComparedMost() {
         return 4 * compared.size() >= 3 * excerpt.views().size()
@@ -74,10 +120,14 @@ public final class Rehearser {
     }
 
     private Optional<RehearsalOutcome.Failed> run(ValueMix mix, int seed) {
+        return run(plan.next(), excerpt, mix, seed);
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(GraphVersion next, Excerpt part, ValueMix mix, int seed) {
         for (int keys : List.of(KEYS, FEW_KEYS)) {
             try {
-                var rows = new RandomRows(mix, keys, TestedValues.of(excerpt, live, plan.next()), seed);
-                return new RehearsalRun(live, plan.next(), excerpt, rows, compared).run();
+                var rows = new RandomRows(mix, keys, TestedValues.of(part, live, next), seed);
+                return new RehearsalRun(live, next, part, rows, compared).run();
             } catch (CompletionException | BackgroundGuard.Overrun failure) {
                 LOG.debug("could not rehearse with {} rows in each table", keys, failure);
             }

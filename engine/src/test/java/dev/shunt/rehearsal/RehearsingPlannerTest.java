@@ -90,9 +90,48 @@ class RehearsingPlannerTest {
     }
 
     @Test
-    @ExpectedToFail("A rehearsal passes without comparing a view that none of its rows reaches")
     void rowsAreFoundThatHaveAGivenHash() {
         assertThat(rehearse(plan(planner, "md5(status) = md5('a secret')")))
+                .isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "md5(status) = md5('a secret')",
+                "md5(shop::text || status) IN (md5('one'), md5('two'))",
+                "left(md5(status), 12) = '0123456789ab'",
+                "md5(status) LIKE '%deadbeef0'",
+                "md5(id::text)::uuid = md5('a secret')::uuid",
+                "md5(shop::text) IN (SELECT id::text FROM other)"
+            })
+    void aWrongPatchIsFoundBehindAHash(String filter) {
+        Plan hashed = plan(planner, filter);
+        Plan edit = planner.plan(
+                hashed.next(), graph("(" + filter + ") AND amount <> 731.5"), OPTIONS, hashed.nextFreeNumber());
+        Function<Plan, RehearsalOutcome> rehearsal = plan ->
+                new Rehearser(hashed.next(), plan, planner.read(plan.next().sources())).rehearse(Duration.ofMinutes(1));
+
+        assertThat(rehearsal.apply(edit)).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+        assertThat(rehearsal.apply(withoutRetractions(edit))).isInstanceOf(RehearsalOutcome.Failed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "status = 'paid' AND md5(status) = md5('a secret')",
+                "EXISTS (SELECT 1 FROM (SELECT 'paid' AS s FROM other) o WHERE md5(s) = md5('a secret'))",
+                "EXISTS (SELECT 1 FROM (SELECT 'paid' AS s FROM other) o WHERE md5(s || '!') = md5('a secret'))",
+                "EXISTS (SELECT 1 FROM (VALUES (1), (2), (3)) v (n) WHERE md5((n + 100)::text) = md5('a secret'))"
+            })
+    void aHashThatThePlannerComputesIsNoDifference(String filter) {
+        assertThat(rehearse(plan(planner, filter))).isInstanceOf(RehearsalOutcome.Passed.class);
+    }
+
+    @Test
+    @ExpectedToFail("A rehearsal passes without comparing a view that takes more rows than it has")
+    void rowsAreFoundThatMakeALargeGroup() {
+        assertThat(rehearse(plan(planner, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000)")))
                 .isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 
