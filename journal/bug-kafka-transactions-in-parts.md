@@ -33,7 +33,24 @@ and Debezium's are parsed twice and land a second later. While it waits, the sco
 A backlog is one commit, which a failover begins again. An earlier release ignores the gaps in a position, and so applies and counts some records again.
 A new version of Kafka's client may need changes in `BatchFetcher`.
 
-**Still open: a connector that stalls, and announces no ends.** A topic with one record of a transaction is the same whether that was all, or the connector has yet to send the rest.
-The first must land and the second must not, so no reader of these topics can do both, however long it waits. The topic of transactions
-is off by default, and SQL Server's connector writes an end there only when the next transaction begins. `CutsTest` has the case.
-A stall of one partition alone, while the end gets through, splits a transaction too.
+## One partition that stalls
+**How it showed.** A producer that has lost a broker goes on with its other partitions. So the end of a transaction, and some of its rows, could come long before the rest, and those rows landed alone.
+If it was the topic of transactions that stalled, nothing had begun there, and nothing waited.
+
+**Fix.** An end says how many changes went to each table. `Boundaries` now reads all recent ends, and a transaction of a connector that announces them waits for its own,
+and then for that many changes (`AnnouncedEnds`).
+
+**Tests.** `CutsTest`, `KafkaSourceIT.aTransactionThatDebeziumHasEndedWaitsForAPartitionThatHasStalled`. Both write Debezium's records by hand; no real connector was run.
+
+**Cost.** The topic of transactions is read whole, from its last 65,536 records on, and the last 32,768 ends stay in memory. A source whose changes are filtered
+on their way stands still for a minute in each hour, and after each failover. So may one whose connector sends a part of a transaction again after a restart.
+
+## What no reader can tell
+Take two histories. In one, a transaction has a single change, and then the database is idle. In the other it has two, and the connector stalls after the first. Without
+announced ends, the topics are the same in both for as long as the stall lasts, which has no bound. A reader that ever lands the change in the first history does so after some
+time, and so splits the transaction in the second if the stall is longer. One that never does loses the last transaction of every idle database, and of every database that is
+retired. Waiting for a later transaction is that second reader, and worse: each partition would need one. Refusing such connectors would stop most live sources,
+as the topic of transactions is off by default, and SQL Server's connector writes an end there only when the next transaction begins.
+So the source lands after a second. `CutsTest` has the case.
+
+The same holds for a change that an end has counted: it may be late, or filtered out. There the source waits for a minute, is behind meanwhile, and then takes it to be filtered out.

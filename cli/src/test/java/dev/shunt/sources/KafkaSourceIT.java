@@ -44,6 +44,7 @@ class KafkaSourceIT {
             CREATE TABLE rationed (id INT PRIMARY KEY);
             CREATE TABLE hindered (id INT);
             CREATE TABLE stalling (id INT PRIMARY KEY);
+            CREATE TABLE parts (id INT PRIMARY KEY);
             CREATE TABLE elected (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
@@ -467,6 +468,37 @@ class KafkaSourceIT {
         send("stalling", null, change.formatted(8, 3));
         send("shop.transaction", null, boundary.formatted("END", "8:700"));
         rig.awaitRows("SELECT id FROM stalling ORDER BY id", "1", "2", "3");
+    }
+
+    @Test
+    void aTransactionThatDebeziumHasEndedWaitsForAPartitionThatHasStalled() throws Exception {
+        String topic = "depot.public.parts";
+        String change = """
+                {"op":"c","source":{"name":"depot","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
+        String end = """
+                {"status":"END","id":"%d:600","data_collections":[{"data_collection":"public.parts","event_count":%d},
+                {"data_collection":"public.unfollowed","event_count":5}]}""";
+        broker.createTopic(topic, 2);
+        broker.createTopic("depot.transaction", 1);
+        send(topic, null, change.formatted(7, 1));
+        send("depot.transaction", null, end.formatted(7, 1));
+        producer.send(new ProducerRecord<>(topic, 0, null, change.formatted(8, 2)))
+                .get();
+        send("depot.transaction", null, end.formatted(8, 2));
+        rig.declare(Map.of(
+                "source",
+                new SourceSpec(
+                        Map.of("parts", topic),
+                        Optional.empty(),
+                        Optional.empty(),
+                        SourceRig.topic(broker, topic, Format.DEBEZIUM, Optional.empty())
+                                .kafka())));
+        eventually(() -> assertThat(rig.query("TABLE parts")).isNotEmpty());
+        assertThat(rig.query("TABLE parts")).hasSize(1);
+
+        producer.send(new ProducerRecord<>(topic, 1, null, change.formatted(8, 3)))
+                .get();
+        rig.awaitRows("SELECT id FROM parts ORDER BY id", "1", "2", "3");
     }
 
     @Test

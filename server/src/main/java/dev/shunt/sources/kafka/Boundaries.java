@@ -1,15 +1,16 @@
 package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Unreadable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -18,16 +19,22 @@ import org.apache.kafka.common.utils.Utils;
 
 /**
  * The topics in which Debezium's connectors say where transactions begin and end. A connector sends one transaction at a time,
- * so only the last record matters, and no position is needed.
+ * so the last record says which is open. Only recent ends matter, so no position is saved.
  */
 final class Boundaries {
     private static final Duration ASK_AGAIN_AFTER = Duration.ofMinutes(1);
+    /** Each transaction has two records. */
+    private static final int MOST_READ = 2 * AnnouncedEnds.MOST_KEPT;
+
+    /** The next offset of a topic, and the record before it. */
+    private record Place(long next, Optional<JsonNode> last) {}
 
     private final TopicAdmin admin;
     private final BatchFetcher fetcher;
     private final Duration settle;
     private final Documents documents = new Documents();
     private final Map<String, Long> missingSince = new HashMap<>();
+    private final Map<String, Place> places = new HashMap<>();
     /** By transaction, since when it has been known to have ended. */
     private final Map<String, Optional<Long>> begun = new HashMap<>();
 
@@ -37,12 +44,23 @@ final class Boundaries {
         this.settle = settle;
     }
 
-    /** Each is its connector's name, a space and its id. One stays a little after its end, which may overtake its rows. */
-    Set<String> unfinished(Set<String> connectors) {
+    /**
+     * Each is its connector's name, a space and its id. One stays a little after its end, which may overtake its rows.
+     *
+     * @param topics the source's, for which the new ends are added to {@code ends}
+     */
+    Set<String> unfinished(Set<String> connectors, Set<String> topics, AnnouncedEnds ends) {
         var open = new HashSet<String>();
-        connectors.forEach(connector -> lastOf(connector + ".transaction")
-                .filter(boundary -> boundary.path("status").asText().equals("BEGIN"))
-                .ifPresent(begin -> open.add(connector + " " + begin.path("id").asText())));
+        var readable = new HashSet<String>();
+        for (String connector : connectors) {
+            Optional<Place> place = readOn(connector, topics, ends);
+            place.ifPresent(_ -> readable.add(connector));
+            place.flatMap(Place::last)
+                    .filter(boundary -> boundary.path("status").asText().equals("BEGIN"))
+                    .ifPresent(
+                            begin -> open.add(connector + " " + begin.path("id").asText()));
+        }
+        ends.follow(readable);
         long now = System.nanoTime();
         begun.replaceAll((_, ended) -> ended.or(() -> Optional.of(now)));
         open.forEach(transaction -> begun.put(transaction, Optional.empty()));
@@ -50,32 +68,71 @@ final class Boundaries {
         return Set.copyOf(begun.keySet());
     }
 
-    private Optional<JsonNode> lastOf(String topic) {
+    /** Empty if the topic cannot be read. */
+    private Optional<Place> readOn(String connector, Set<String> topics, AnnouncedEnds ends) {
+        String topic = connector + ".transaction";
         if (!isUsable(topic)) {
             return Optional.empty();
         }
         var partition = new TopicPartition(topic, 0);
         long end = admin.endsOf(Set.of(partition)).get(partition);
-        var values = new ArrayList<byte[]>();
+        Optional<Place> known = Optional.ofNullable(places.remove(topic))
+                .filter(place -> place.next <= end && place.next >= end - MOST_READ);
+        long from = known.map(Place::next).orElseGet(() -> Math.max(admin.beginningOf(partition), end - MOST_READ));
+        var last = new AtomicReference<>(known.flatMap(Place::last));
         try {
-            // The very last may be the marker of a transaction of Kafka's.
             fetcher.fetchAll(
-                    Map.of(partition, Math.max(0, end - 2)),
+                    Map.of(partition, from),
                     Map.of(partition, end),
                     (_, batch) -> batch.forEach(record -> {
-                        if (!batch.isControlBatch() && record.hasValue()) {
-                            values.add(Utils.toArray(record.value()));
+                        if (!batch.isControlBatch()
+                                && record.hasValue()
+                                && record.offset() >= from
+                                && record.offset() < end) {
+                            if (last.get().isEmpty() && known.isEmpty() && from > 0) {
+                                ends.forgetUpTo(record.timestamp());
+                            }
+                            JsonNode boundary = parse(Utils.toArray(record.value()));
+                            last.set(Optional.of(boundary));
+                            if (boundary.path("status").asText().equals("END")) {
+                                ends.add(
+                                        connector,
+                                        boundary.path("id").asText(),
+                                        changesIn(boundary, connector, topics),
+                                        record.timestamp());
+                            }
                         }
                     }));
-            return values.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(documents.parse(values.getLast()).payload());
         } catch (AuthorizationException _) {
             missingSince.put(topic, System.nanoTime());
             return Optional.empty();
-        } catch (OffsetOutOfRangeException | Unreadable _) {
+        } catch (OffsetOutOfRangeException _) {
             return Optional.empty();
         }
+        places.put(topic, new Place(end, last.get()));
+        return Optional.of(places.get(topic));
+    }
+
+    /** One that cannot be read says nothing. */
+    private JsonNode parse(byte[] value) {
+        try {
+            return documents.parse(value).payload();
+        } catch (Unreadable _) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    /** Only the topics that have their usual names can be told: the connector's, the schema's and the table's. */
+    private static Map<String, Long> changesIn(JsonNode end, String connector, Set<String> topics) {
+        var changes = new HashMap<String, Long>();
+        for (JsonNode table : end.path("data_collections")) {
+            String name = table.path("data_collection").asText();
+            String topic = connector + "." + name.substring(name.lastIndexOf('.', name.lastIndexOf('.') - 1) + 1);
+            if (topics.contains(topic)) {
+                changes.merge(topic, table.path("event_count").asLong(), Long::sum);
+            }
+        }
+        return Map.copyOf(changes);
     }
 
     /** The topic is only a help, so a source works without it. Several partitions would have no last record. */

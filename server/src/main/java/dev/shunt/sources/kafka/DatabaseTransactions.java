@@ -15,7 +15,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Follows the transactions of Debezium's database through the log. Their records name them, but none says that it is the
- * last. So one counts as ended once no partition has had a record of it for a while, unless {@link Boundaries} say otherwise.
+ * last. So one counts as ended once no partition has had a record of it for a while, unless {@link Boundaries} or
+ * {@link AnnouncedEnds} say otherwise.
  */
 final class DatabaseTransactions {
     /** What names a transaction in PostgreSQL and Oracle, in MySQL, and in SQL Server. */
@@ -24,11 +25,13 @@ final class DatabaseTransactions {
     /** In a backlog, one that so many have followed in its partition has long ended. */
     private static final int MOST_RUNS = 1 << 17;
 
-    private record Run(String transaction, long from, long to) {}
+    private record Run(String transaction, long from, long to, long changes, long lastMillis) {}
 
     private final Map<String, Documents> documents = new HashMap<>();
     private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
     private final Set<String> announcers = new HashSet<>();
+    private final AnnouncedEnds ends = new AnnouncedEnds();
+    private Set<String> incomplete = Set.of();
     private Set<String> begun = Set.of();
 
     /** The connectors whose records show that they announce where transactions begin and end. */
@@ -39,6 +42,24 @@ final class DatabaseTransactions {
     /** As {@link Boundaries#unfinished} gives them. */
     void awaitEndOf(Set<String> transactions) {
         begun = transactions;
+    }
+
+    AnnouncedEnds ends() {
+        return ends;
+    }
+
+    /** Compares what has been added with the ends. It is for a moment at which all partitions have been read equally far. */
+    void countChanges(long nowMillis) {
+        var arrived = new HashMap<String, AnnouncedEnds.Arrived>();
+        if (!announcers.isEmpty()) {
+            runs.forEach((partition, own) -> own.forEach(run -> arrived.merge(
+                    run.transaction,
+                    new AnnouncedEnds.Arrived(Map.of(partition.topic(), run.changes), run.lastMillis),
+                    AnnouncedEnds.Arrived::and)));
+        }
+        // One that is known to go on may take as long as it likes.
+        arrived.keySet().removeIf(this::isBegun);
+        incomplete = ends.incomplete(arrived, nowMillis);
     }
 
     /** Empty for the rows of a snapshot, and for whatever is not a change that names its transaction. */
@@ -68,9 +89,14 @@ final class DatabaseTransactions {
     }
 
     void add(TopicPartition partition, long offset, String transaction) {
+        add(partition, offset, transaction, 0);
+    }
+
+    void add(TopicPartition partition, long offset, String transaction, long sentMillis) {
         Deque<Run> own = runs.computeIfAbsent(partition, _ -> new ArrayDeque<>());
         boolean goesOn = !own.isEmpty() && own.getLast().transaction.equals(transaction);
-        own.add(new Run(transaction, goesOn ? own.removeLast().from : offset, offset + 1));
+        Run before = goesOn ? own.removeLast() : new Run(transaction, offset, offset, 0, 0);
+        own.add(new Run(transaction, before.from, offset + 1, before.changes + 1, sentMillis));
         if (own.size() > Math.max(MOST_RUNS / runs.size(), MOST_RUNS >> 7)) {
             own.removeFirst();
         }
@@ -85,7 +111,7 @@ final class DatabaseTransactions {
      */
     Map<TopicPartition, Long> firstUnfinished(
             Map<TopicPartition, Long> settled, Map<TopicPartition, OffsetSet> unfinished) {
-        var waiting = new HashSet<String>();
+        var waiting = new HashSet<>(incomplete);
         runs.forEach((partition, own) -> own.stream()
                 .filter(run -> run.to > settled.getOrDefault(partition, 0L)
                         || unfinished.getOrDefault(partition, OffsetSet.EMPTY).meets(run.from, run.to))

@@ -97,7 +97,8 @@ final class Scout {
         if (partitions != next.size()) {
             return Optional.empty();
         }
-        database.ifPresent(transactions -> transactions.awaitEndOf(boundaries.unfinished(transactions.announcers())));
+        database.ifPresent(transactions -> transactions.awaitEndOf(
+                boundaries.unfinished(transactions.announcers(), topicsOf(next), transactions.ends())));
         producers.moveTo(moment);
         Set<Long> notEnding = admin.notEnding(producers.doubtful());
         Map<TopicPartition, Long> ends = admin.endsOf(next.keySet());
@@ -144,12 +145,17 @@ final class Scout {
             if (record.offset() >= from && record.hasValue()) {
                 transactions
                         .transactionOf(partition.topic(), bytesOf(record.value()))
-                        .ifPresent(transaction -> transactions.add(partition, record.offset(), transaction));
+                        .ifPresent(transaction -> transactions.add(
+                                partition,
+                                record.offset(),
+                                transaction,
+                                Math.min(record.timestamp(), System.currentTimeMillis())));
             }
         }));
     }
 
     private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {
+        database.ifPresent(transactions -> transactions.countChanges(System.currentTimeMillis()));
         Map<TopicPartition, Long> limits = database.map(
                         transactions -> transactions.firstUnfinished(current.settled, unfinished))
                 .orElse(Map.of());

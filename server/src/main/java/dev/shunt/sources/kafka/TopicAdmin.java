@@ -106,9 +106,17 @@ final class TopicAdmin implements AutoCloseable {
 
     /** Unlike the consumer's, these ends lie after the records of open transactions. */
     Map<TopicPartition, Long> endsOf(Collection<TopicPartition> partitions) {
+        return offsetsOf(partitions, OffsetSpec.latest());
+    }
+
+    long beginningOf(TopicPartition partition) {
+        return offsetsOf(List.of(partition), OffsetSpec.earliest()).get(partition);
+    }
+
+    private Map<TopicPartition, Long> offsetsOf(Collection<TopicPartition> partitions, OffsetSpec which) {
         var options = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(PATIENCE_MILLIS);
         Map<TopicPartition, OffsetSpec> wanted =
-                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> which));
         return await(admin.listOffsets(wanted, options).all(), topicsOf(partitions)).entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, end -> end.getValue().offset()));

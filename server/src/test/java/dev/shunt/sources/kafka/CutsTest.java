@@ -14,6 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CutsTest {
     private static final TopicPartition LEFT = new TopicPartition("t", 0);
     private static final TopicPartition RIGHT = new TopicPartition("t", 1);
+    private static final long NOW = 1_000_000_000;
     private static final long PRODUCER = 7;
     private static final short EPOCH = 3;
     private static final short NEXT_EPOCH = 4;
@@ -97,6 +98,46 @@ class CutsTest {
     }
 
     @Test
+    void oneThatDebeziumAnnouncesWaitsForItsEndAndForAPartitionThatHasStalled() {
+        announce();
+        debezium.add(LEFT, 0, "shop 7", NOW);
+        debezium.add(LEFT, 1, "shop 8", NOW);
+        debezium.ends().add("shop", "8:900", Map.of("t", 1L), NOW);
+        assertThat(heldAt(NOW + 5_000)).isEqualTo(Map.of(LEFT, 0L));
+
+        debezium.ends().add("shop", "7:600", Map.of("t", 2L), NOW);
+        assertThat(heldAt(NOW + 50_000)).isEqualTo(Map.of(LEFT, 0L));
+
+        debezium.add(RIGHT, 0, "shop 7", NOW);
+        assertThat(heldAt(NOW + 51_000)).isEmpty();
+    }
+
+    @Test
+    void changesThatNeverComeHoldUpASourceOnceAnHour() {
+        long late = NOW + AnnouncedEnds.PATIENCE.toMillis() + 1;
+        long trusted = late + AnnouncedEnds.DISTRUST.toMillis();
+        announce();
+        assertThat(holdsOneOfTwoChanges(0, NOW - AnnouncedEnds.PATIENCE.toMillis() - 1, NOW))
+                .as("in a backlog")
+                .isFalse();
+        assertThat(holdsOneOfTwoChanges(1, NOW, NOW)).isTrue();
+        assertThat(heldAt(late)).isEmpty();
+        assertThat(holdsOneOfTwoChanges(2, late, late)).isFalse();
+        assertThat(holdsOneOfTwoChanges(3, trusted, trusted)).isTrue();
+    }
+
+    @Test
+    void anEndThatHasBeenForgottenIsNotAwaited() {
+        announce();
+        debezium.add(LEFT, 0, "shop 0", NOW);
+        for (int id = 0; id <= AnnouncedEnds.MOST_KEPT; id++) {
+            debezium.ends().add("shop", id + ":1", Map.of(), NOW);
+        }
+
+        assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @Test
     void theRowsOfASnapshotAreNoTransaction() {
         String change = "{\"op\":\"%s\",\"source\":{\"txId\":7}}";
 
@@ -113,6 +154,24 @@ class CutsTest {
         assertThat(cut).isEqualTo(offsets(0L, 2L, 3L, 5L));
         assertThat(cut.firstMissing()).isEqualTo(2);
         assertThat(cut.plus(OffsetSet.below(3))).isEqualTo(OffsetSet.below(5));
+    }
+
+    private void announce() {
+        String change = "{\"op\":\"c\",\"source\":{\"name\":\"shop\",\"txId\":1},\"transaction\":{}}";
+        assertThat(debezium.transactionOf("t", change.getBytes(UTF_8))).isPresent();
+        debezium.ends().follow(debezium.announcers());
+    }
+
+    private boolean holdsOneOfTwoChanges(int id, long sentMillis, long nowMillis) {
+        debezium.add(LEFT, id, "shop " + id, sentMillis);
+        debezium.ends().add("shop", id + ":1", Map.of("t", 2L), sentMillis);
+        return !heldAt(nowMillis).isEmpty();
+    }
+
+    /** All that was added has settled. */
+    private Map<TopicPartition, Long> heldAt(long millis) {
+        debezium.countChanges(millis);
+        return debezium.firstUnfinished(Map.of(LEFT, 9L, RIGHT, 9L), Map.of());
     }
 
     private void writeToBothAndEndInOne(short markerEpoch) {
