@@ -26,4 +26,6 @@ That cost another election, and the next generation ran on two nodes. Views lagg
 
 **Test.** `OneNodeSlowTest.aNodeIsNotSlowBecauseThePeersThatItTimesHaveStopped`.
 
+The scenario `slow` held with both fixes, and its four verdicts were those of its four faults. Neither `storm` nor the referee was run again.
+
 **Cost.** A node whose own link is slow has up to one more empty message under way to each peer.

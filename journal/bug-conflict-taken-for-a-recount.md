@@ -11,6 +11,7 @@ was sent again, 16 times. None could succeed, as the counter had changed.
 as at level 2. A counted row that others overwrite all the time had the same 16 tries, and now has three, and more only for 6 s.
 
 **Tests.** `WriteSenderTest.atLevelOneAConflictOverARowThatWasReadIsNotTakenForOneOverACount`, and `CountedRowsTest`.
+With seed 2869 such transactions took up to 34.5 s before. Now the scenario held, with a longest wait of 8.5 s, in a failover. Both were single runs on a busy machine.
 
 **Cost.** At level 1, one more entry in the log for each refused commit that has both read and counted rows. A count that a later try would have confirmed now fails. No format changes.
 

@@ -34,3 +34,5 @@ A pass that would have left the other views fresh is let finish.
 **Still open.** The limit is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, or without a known count of rows
 (`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
 The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.
+
+K6's own probe once left another table 10.6 s behind, on three cores of an overloaded machine. At 118a1670 it was 6.7 s on three cores, in one run. Its `COPY` is applied in slices, so the fix above is not the reason.

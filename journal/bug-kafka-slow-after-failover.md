@@ -13,3 +13,4 @@ in two threads, one after the other. They got a third to an eighth of a core, as
 **Cost.** Every node logs in to the brokers once for each source, and keeps the client's classes in memory.
 
 **Still open.** When all nodes start at once, none has had the time. That took 9.2 s before and 4.5 s now, in one run each. The overloaded machine was not tried again.
+At 118a1670, on four cores, the scenario held, and the source read 4.3 s after the election that followed the restart of all nodes. So what is left needs an overloaded machine. It has no test of its own.
