@@ -10,8 +10,7 @@ the ledger made one, by letting the rest of the load into the backlog.
 `apply`, `status` and the console say what they wait for, and `--no-wait` is refused. No new large load begins while one of them waits for nothing else, or
 steady loads would keep it out for ever. If a load commits between a rebuild's admission and its log entry, the entry is void and the rebuild is queued.
 
-A large load that commits after a migration has begun still delays its end, as no estimate can foresee it.
-`CostlyLoadTest.aLoadThatComesLaterDoesNotMakeAChangePassItsWindow` is expected to fail. Holding such loads back would stop their ingest for as long as the migration runs.
+For a load that commits after a migration has begun, see [below](#a-migration-ended-only-after-a-load).
 
 On a machine that is short of processors, the change of A4 and A5 is refused when its turn comes, though on an idle one it takes 0.5 s. Its window must hold a failover and
 both ways, each with the wait for one epoch, and all but the failover counted six times on a new cluster. That passed 15 s once an epoch took 0.35 s.
@@ -27,3 +26,25 @@ A build without a budget, held or not, still begins beside the load, and can end
 
 **Cost.** The build no longer runs beside the load, so it ends later by its own length. A large load may wait for a migration's estimate. In `waiting_for`
 the load is an entry with `migration` 0. At feature level 1 the ledger must agree with older nodes, so there an overtaken rebuild still lets the load in.
+
+## A migration ended only after a load
+**How it showed.** A change with a window of 30 s took 81 s. In the scenario `mixture`, `apply` took 247 s and a cancelled rebuild's view stayed stopped for 65 s,
+behind loads of another table (P5, P34).
+
+**Cause.** Three steps needed an epoch that is in the middle of no load: judging a build's checks, swapping without twins, and reporting the swap or the hold.
+
+**Fix, for a load of other tables.** If no table of the load is in a migration's footprint, its stores hold nothing of the load and need no twins. It is judged, swapped,
+served and ended at epochs in mid-load. So are the way back from a rebuild, the rebuild of views that are set aside, and a migration that begins again. Only a window or a rebuild still
+makes it wait before it begins. It may be reported on such an epoch because no later read uses an earlier one. The exception is a statement that has reserved its place: it reads the
+epoch before, under the same layout, so no build is swapped or served until it has its rows.
+
+**Fix, for a load of its own tables.** Once a part of the load is in the stores being built, one of the two must wait. Building their twins too would double the work and the disk that were admitted.
+So the load waits, before its commit, if the migration's window ends within a minute and the load may need a third of what is left (`ClosingWindows`).
+
+**What is left.** With more of the window left, or none, the load goes ahead, as ingest must not stop for a long migration. So does one of under 300,000 rows when none like it has been timed, as most
+of those are over at once. `CostlyLoadTest.aLoadOfMinutesDoesNotMakeAChangePassALongWindow` is expected to fail. At feature level 1 there are no twins, and every migration ends after the load.
+
+**Tests.** `CostlyLoadTest`: the cases `...OfOtherTables...`, `aLoadThatComesLater...` and `...WhileAWindowCloses` failed before. `RandomFaultsTest` has a storm whose loads are of one table.
+
+**Cost.** A large transaction can wait up to a minute, or again after a failover, and one inside `BEGIN` that has read rows is more likely to meet a conflict then. No format changed, but at level 2 the ledger
+now ends migrations on `PublishInterim`.

@@ -19,10 +19,10 @@ Readers so see the load *after* writes that the log has behind it. These rules m
 - **A `DELETE` counts in the twin,** or the count would tell of a load that the next read does not show. A key that the load will add counts as none, at once. For a row that the load changes, it waits.
 - **Nobody hears of its success before it can be read.** If that wait ends early, the client gets `40003`. The later rows of the same source wait too.
 - **Twins may go, but none comes or returns** (`Twins`), since one that was forked in mid-load would hold a part of it. A migration that was built by the time of the load,
-  held or not, has twins too. Any other that builds is neither swapped nor served until the load has ended.
+  held or not, has twins too. Any other that builds on its tables is neither swapped nor served until the load has ended.
 - A twin's failing rows are reported as its origin's, and a write that overwhelms a twin sets its origin aside.
 
-The rebuild of a view that was set aside used to wait for the frontier, and so for the load, before it began. It now does so only if the load reaches that view. It still ends after the load.
+The rebuild of a view that was set aside used to wait for the frontier, and so for the load, before it began. It now does so only if the load reaches that view.
 
 ## A key that both write
 Such a write waits, unacknowledged, until the load has ended, as it would in PostgreSQL. That can pass the ten seconds of P10, and is in the known issues. The alternatives were:
@@ -57,3 +57,4 @@ A statement that is run again after a conflict does not know its keys while it r
   and writers of that other table waited 13.5 s; the old code was not run under that load.
 - The coordinator keeps 8 bytes of scratch file for each of the load's rows, once a write comes between its keys. That write waits while they are read.
 - New fields at feature level 2. A cluster at level 1 behaves as before, so `ReadsDuringLoad` and the queue in `LargeLoad` stay for it.
+  Its lag cannot be mended, as older nodes must compute the same from the log. `LoadAtFirstLevelTest` shows it.

@@ -68,6 +68,7 @@ public record Chronicle(Map<Long, List<Milestone>> steps) {
             case Step.BeginMigration begin -> Optional.of(begin.migration().startedAtMillis());
             case Step.RecordCheckpoint checkpoint -> Optional.of(checkpoint.atMillis());
             case Step.Publish publish -> Optional.of(publish.atMillis());
+            case Step.PublishInterim publish -> Optional.of(publish.atMillis());
             case Step.Swap swap -> Optional.of(swap.atMillis());
             case Step.RollBack rollBack -> Optional.of(rollBack.atMillis());
             default -> Optional.empty();

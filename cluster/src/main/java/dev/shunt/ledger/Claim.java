@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.change.Budget;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import java.util.Collections;
@@ -24,17 +25,16 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
     }
 
     /**
-     * A build can end only after a large load, so during one no budget can be judged, and no view should stop. Nor can
-     * a hold become ready, and one that builds nothing would gain nothing by beginning.
+     * No view can stop in the middle of a large load, and no window can be judged, as the load slows all epochs. A build that
+     * the load reaches can end only after it, so no other budget can be judged either. Nor can such a hold become ready, and
+     * one that builds nothing would gain nothing by beginning.
      */
-    boolean waitsForLoads(PlanRequest request) {
+    boolean waitsForLoad(PlanRequest request, boolean reached) {
+        Budget budget = request.options().budget().orElse(Budget.UNLIMITED);
         return stopsViews
-                || (!builds && request.options().hold())
-                || (builds
-                        && request.options()
-                                .budget()
-                                .filter(budget -> !budget.isUnlimited())
-                                .isPresent());
+                || (builds && budget.windowMillis().isPresent())
+                || (reached
+                        && (builds ? !budget.isUnlimited() : request.options().hold()));
     }
 
     /** Why it cannot begin yet. One that has swapped is in nobody's way, as plans are made from the version that it made. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -196,24 +197,22 @@ public record Journal(
 
     /** Every migration that is remembered: those that have ended, in that order, then the running, then the queued. */
     public List<MigrationReport> reports(long nowMillis) {
-        return reports(nowMillis, false);
+        return reports(nowMillis, _ -> List.of());
     }
 
     /** The same, with the word that some wait for a large load, if one is under way. */
-    public List<MigrationReport> reports(long nowMillis, boolean loading) {
+    public List<MigrationReport> reports(long nowMillis, Function<QueuedMigration, List<Blocker>> loads) {
         var reports = new ArrayList<>(history.reports());
         running.forEach(current -> reports.add(current.report(nowMillis)));
-        reports.addAll(queuedReports(nowMillis, loading));
+        reports.addAll(queuedReports(nowMillis, loads));
         return reports;
     }
 
-    public List<MigrationReport> queuedReports(long nowMillis, boolean loading) {
+    public List<MigrationReport> queuedReports(long nowMillis, Function<QueuedMigration, List<Blocker>> loads) {
         return queue.entries().stream()
                 .map(entry -> {
                     var blockers = new ArrayList<>(blockersOf(entry.id(), entry.claim()));
-                    if (loading && entry.claim().waitsForLoads(entry.request())) {
-                        blockers.add(Blocker.LARGE_LOAD);
-                    }
+                    blockers.addAll(loads.apply(entry));
                     return entry.report(
                             Phase.QUEUED, entry.restart().map(Restart::reason).orElse(""), blockers, nowMillis);
                 })

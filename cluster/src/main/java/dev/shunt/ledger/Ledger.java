@@ -15,6 +15,7 @@ import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
@@ -125,6 +126,19 @@ public final class Ledger implements LogApplier {
         return interim.map(Interim::publication).orElse(state.published());
     }
 
+    /** The newest epoch from which all views are read: an interim one only if it has twins. */
+    public synchronized Publication readable() {
+        return interim.filter(epoch -> epoch.twins().isPresent())
+                .map(Interim::publication)
+                .filter(epoch -> epoch.version() >= state.published().version())
+                .orElse(state.published());
+    }
+
+    /** The same for a change, to which an epoch in the middle of a load is of use only if that does not reach it. */
+    public synchronized Publication frontierFor(PlanFootprint footprint) {
+        return isReachedByLoad(footprint) ? state.published() : readable();
+    }
+
     public synchronized boolean hasLargeLoad() {
         return transactions.largeLoad().isPresent();
     }
@@ -149,9 +163,23 @@ public final class Ledger implements LogApplier {
         return hasLargeLoad() && (locks().isEmpty() || reservingLoad().isPresent());
     }
 
-    /** Whether it was built too late to have twins, so that its version must not be read until a large load has ended. */
-    public synchronized boolean lacksTwins(long migration) {
-        return twinned.all().stream().anyMatch(twins -> !twins.migrations().contains(migration));
+    /**
+     * Whether it was built too late to have the twins that it needs, so that its version must not be read until a large load
+     * has ended. One that the load does not reach needs none. But a load that has reserved its place must first read its
+     * rows, which it can only for as long as the versions are those of the epoch before it.
+     */
+    public synchronized boolean lacksTwins(Migration migration) {
+        return twinned.all().stream()
+                .filter(twins -> !twins.migrations().contains(migration.id()))
+                .anyMatch(twins ->
+                        twins.reach(migration.footprint()) || reservingLoad().equals(Optional.of(twins.load())));
+    }
+
+    /** If there is a large load that cannot be read yet. One without twins is in the way of everything. */
+    private boolean isReachedByLoad(PlanFootprint footprint) {
+        return twinned.all().isEmpty()
+                || (hasLargeLoad() && locks().isEmpty())
+                || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
     }
 
     /** The same stores, with its origin in the place of each twin. Twins that have gone are left out. */
@@ -170,15 +198,21 @@ public final class Ledger implements LogApplier {
     }
 
     /** What a migration must wait for besides other migrations. */
-    public List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
-        return claim.waitsForLoads(request) && hasUnpublishedLargeLoad() ? List.of(Blocker.LARGE_LOAD) : List.of();
+    public synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
+        return claim.waitsForLoad(request, isReachedByLoad(claim.footprint())) && hasUnpublishedLargeLoad()
+                ? List.of(Blocker.LARGE_LOAD)
+                : List.of();
+    }
+
+    public List<Blocker> loadInTheWayOf(QueuedMigration entry) {
+        return loadInTheWayOf(entry.claim(), entry.request());
     }
 
     /** Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. */
     public boolean hasMigrationWaitingForLoads() {
         Journal journal = state.journal();
         return journal.queue().entries().stream()
-                .anyMatch(entry -> entry.claim().waitsForLoads(entry.request())
+                .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
                         && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
     }
 
@@ -466,7 +500,23 @@ public final class Ledger implements LogApplier {
         }
         interim = Optional.of(step.interim());
         publishedAtMillis = step.atMillis();
-        return Verdict.APPLIED;
+        return servesItsVersions(step.interim())
+                ? moveTo(Optional.of(state.journalled(state.journal().published(offered, step.atMillis()))))
+                : Verdict.APPLIED;
+    }
+
+    /**
+     * Whether a swap or a hold can be reported as ready on its account. No read that begins later uses an earlier epoch, so it
+     * does as well as the frontier, unless a view of the migration that has swapped lacks a twin.
+     */
+    private boolean servesItsVersions(Interim epoch) {
+        Journal journal = state.journal();
+        return epoch.twins().isPresent()
+                && journal.swapping()
+                        .map(current -> Collections.disjoint(
+                                current.migration().footprint().changed(),
+                                epoch.unreadableIn(journal.live().catalog())))
+                        .orElse(true);
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.planner.Downstream;
+import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.protocol.LoadInProgress;
 import java.util.ArrayList;
@@ -75,6 +76,11 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
             }
         }
         return new Twins(load, from, tables, built, List.copyOf(kept.values()));
+    }
+
+    /** Whether some of the load may be in a store that this change builds or reads. */
+    public boolean reach(PlanFootprint footprint) {
+        return footprint.dependsOnAny(tables);
     }
 
     public Map<StoreId, StoreId> byOrigin() {

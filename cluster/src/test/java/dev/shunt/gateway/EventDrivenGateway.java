@@ -20,6 +20,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -156,6 +157,11 @@ public final class EventDrivenGateway implements Worker.Readers {
 
     public CompletableFuture<ToCoordinator.Pending> pending(StoreId table, byte[] key) {
         return ask(ToCoordinator.PENDING, ToCoordinator.FindPending.of(table, List.of(key)));
+    }
+
+    /** Asks once for the place of a load, which then never commits. */
+    public CompletableFuture<Boolean> reserve(List<KeyBounds> bounds) {
+        return withLoad(1, upload -> ask(ToCoordinator.RESERVE, new ToCoordinator.Reserve(upload.number(), bounds)));
     }
 
     public void release(Pinned pinned) {

@@ -19,6 +19,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -43,6 +44,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -148,7 +150,6 @@ class CostlyLoadTest {
     }
 
     @Test
-    @ExpectedToFail("A4: a migration can end only after a large load, also one that commits after it began")
     void aLoadThatComesLaterDoesNotMakeAChangePassItsWindow() {
         long window = ofSeconds(30).toMillis();
         var budget = new Budget(Optional.of(window), Optional.empty(), Optional.empty(), Optional.empty());
@@ -159,6 +160,115 @@ class CostlyLoadTest {
         chargeForRows();
 
         assertThat(await(cluster.operator.follow(begun)).elapsedMillis()).isLessThan(window);
+    }
+
+    @Test
+    @ExpectedToFail("A4: a load does not wait for a window that has over a minute left, and may outlast it")
+    void aLoadOfMinutesDoesNotMakeAChangePassALongWindow() {
+        Duration window = ofSeconds(70);
+        slowEpochs();
+        MigrationReport begun = regroup(within(window));
+
+        pointOf(client().load(basis, orders(FIRST_KEY, 2 * ALWAYS_LARGE_ROWS)));
+        chargeForRows();
+
+        assertThat(await(cluster.operator.follow(begun)).elapsedMillis()).isLessThan(window.toMillis());
+    }
+
+    @Test
+    void aStatementDoesNotReserveItsPlaceWhileAWindowCloses() {
+        slowEpochs();
+        MigrationReport begun = regroup(within(ofSeconds(30)));
+        Store.Table orders = basis.catalog().tables().get("orders").store();
+        byte[] key = EngineRig.delete(orders, 1L).key();
+        List<KeyBounds> bounds = List.of(new KeyBounds(orders.id(), key, key));
+
+        assertThat(await(client().gateway().reserve(bounds))).isFalse();
+        await(cluster.operator.follow(begun));
+        assertThat(await(client().gateway().reserve(bounds))).isTrue();
+    }
+
+    /** The statement would fail if it could not read its rows at the point before its place. */
+    @Test
+    void aHoldLeavesAStatementThatHasReservedItsPlaceTheEpochBefore() {
+        Store.Table notes = basis.catalog().tables().get("notes").store();
+        byte[] key = EngineRig.delete(notes, 1L).key();
+        assertThat(await(client().gateway().reserve(List.of(new KeyBounds(notes.id(), key, key)))))
+                .isTrue();
+        MigrationReport begun = regroup(new PlanOptions(false, false, true, Optional.empty()).holding(true));
+        world.runUntil(
+                "the build", PATIENCE, () -> !cluster.state().journal().held().isEmpty());
+        world.runFor(ofMillis(500));
+
+        assertThat(awaitAtOnce(client().gateway().pin(FindFrontier.latest(CommitPoint.START, true)))
+                        .frontier()
+                        .beforeLoad())
+                .isPresent();
+        assertThat(await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.HELD);
+    }
+
+    @Test
+    void aLoadOfOtherTablesDoesNotWaitForAWindowNorMakeItPass() {
+        slowEpochs();
+        MigrationReport begun = regroup(within(ofSeconds(30)));
+
+        loadOfNotes();
+
+        assertThat(cluster.state().journal().running(begun.id())).isPresent();
+        assertEndsDuringTheLoad(cluster.operator.follow(begun), Phase.DONE);
+    }
+
+    /** With a crash, it swaps in a generation that has published nothing but epochs in mid-load. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void migrationsOfOtherTablesBeginAndEndDuringALoad(boolean crash) {
+        loadOfNotes();
+        var share = new Budget(Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(0.5));
+        MigrationReport begun = regroup(new PlanOptions(false, false, true, Optional.of(share)));
+        if (crash) {
+            for (NodeId node : cluster.nodes()) {
+                cluster.crash(node);
+                cluster.revive(node);
+            }
+        }
+
+        assertEndsDuringTheLoad(cluster.operator.follow(begun), Phase.DONE);
+        assertEndsDuringTheLoad(cluster.operator.migrate(GRAPH).thenApply(Optional::orElseThrow), Phase.DONE);
+        assertThat(world.counts()).containsKey("read: of twins");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OTHER_KEY", "DOUBLED_COUNT"})
+    void aHoldOfOtherTablesIsServedAndPromotedDuringALoad(Feature feature) {
+        loadOfNotes();
+        PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
+        MigrationReport begun =
+                await(cluster.operator.begin(GRAPH.toggle(feature), hold)).orElseThrow();
+
+        assertEndsDuringTheLoad(cluster.operator.follow(begun), Phase.HELD);
+        assertThat(world.counts()).containsKey("read: of a held version's twins");
+        assertEndsDuringTheLoad(cluster.operator.promote(begun.id()), Phase.DONE);
+    }
+
+    @Test
+    void theViewsOfACancelledRebuildReturnDuringALoadOfOtherTables() {
+        slowEpochs();
+        MigrationReport begun = regroup(new PlanOptions(false, true, true, Optional.empty()));
+        world.runUntil("the stop", PATIENCE, () -> ledger().latest().freeze().isPresent());
+        loadOfNotes();
+
+        assertEndsDuringTheLoad(cluster.operator.cancel(begun.id()), Phase.ROLLED_BACK);
+        assertThat(ledger().latest().freeze()).isEmpty();
+        assertThat(await(cluster.operator.status()).catchingUp()).isEmpty();
+    }
+
+    @Test
+    void aChangeThatFailsOnAnOldRowIsRolledBackDuringALoadOfOtherTables() {
+        loadOfNotes();
+
+        assertEndsDuringTheLoad(
+                cluster.operator.migrate(GRAPH.toggle(Feature.FAILING)).thenApply(Optional::orElseThrow),
+                Phase.ROLLED_BACK);
     }
 
     @Test
@@ -439,6 +549,52 @@ class CostlyLoadTest {
                 "the rebuild",
                 ofSeconds(30),
                 () -> !cluster.state().journal().running().isEmpty());
+    }
+
+    @Test
+    void aViewThatIsSetAsideReturnsDuringALoadOfOtherTables() {
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        loadOfNotes();
+        world.runFor(ofSeconds(3));
+        overwhelm(basis.catalog().relations().get("spread").stores().findFirst().orElseThrow());
+
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY, 1, 50, 1))));
+        world.runUntil(
+                "the set-aside", PATIENCE, () -> !ledger().setAside().all().isEmpty());
+        world.runUntil(
+                "its end",
+                ofSeconds(30),
+                () -> ledger().setAside().all().isEmpty()
+                        && cluster.state().journal().running().isEmpty());
+
+        assertThat(awaitInTime(client().readLatest(true, Duration.ZERO, _ -> true)))
+                .matches(reading -> reading.ofTwins() && reading.rows().containsKey("spread"));
+    }
+
+    /** The audits check the read, and that it has the version or the hold which was reported. */
+    private void assertEndsDuringTheLoad(CompletableFuture<MigrationReport> migration, Phase phase) {
+        assertThat(world.await("the migration", ofSeconds(30), migration).phase())
+                .isEqualTo(phase);
+        assertThat(awaitInTime(client().readLatest(true, Duration.ZERO, _ -> true))
+                        .ofTwins())
+                .isTrue();
+    }
+
+    private void loadOfNotes() {
+        List<Put> notes = IntStream.range(FIRST_KEY, FIRST_KEY + 2 * ALWAYS_LARGE_ROWS)
+                .mapToObj(id -> put("notes", id, 1 + id % 3))
+                .toList();
+        pointOf(client().load(basis, notes));
+        chargeForRows();
+    }
+
+    private void slowEpochs() {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(1) : Duration.ZERO);
+    }
+
+    private static PlanOptions within(Duration window) {
+        var budget = new Budget(Optional.of(window.toMillis()), Optional.empty(), Optional.empty(), Optional.empty());
+        return new PlanOptions(false, false, true, Optional.of(budget));
     }
 
     private void overwhelm(StoreId store) {

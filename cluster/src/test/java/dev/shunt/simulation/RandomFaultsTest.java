@@ -39,6 +39,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void migrationsOfOtherTablesEndDuringALongLoadThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 10), RandomRun::withLongLoadsOfOneTable);
+    }
+
+    @Test
     void everyPromiseHoldsWhileNodesAreAlsoSlow() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }

@@ -79,11 +79,27 @@ final class RandomRun {
 
     /** Epochs are slow too, so that the loads last for seconds, and faults, migrations and heavy writes meet their twins. */
     static World withLongLoads(long seed) {
+        return withLongLoads(seed, false);
+    }
+
+    /** Most of the loads are of a table that few migrations read, so that those are built, held and swapped in mid-load. */
+    static World withLongLoadsOfOneTable(long seed) {
+        return withLongLoads(seed, true);
+    }
+
+    private static World withLongLoads(long seed, boolean ofOneTable) {
         var world = new World(seed);
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
         var run = new RandomRun(
-                world, seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup, seed % 2 == 0, seed % 3 == 0, true);
+                world,
+                seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup,
+                seed % 2 == 0,
+                seed % 3 == 0,
+                !ofOneTable || seed % 5 == 0);
+        if (ofOneTable) {
+            run.cluster.traffic.alsoLoadCustomers();
+        }
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
         run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch

@@ -1,6 +1,7 @@
 package dev.shunt.planner;
 
 import dev.shunt.dataflow.StoreId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
@@ -54,6 +55,11 @@ public record PlanFootprint(
     /** Whether the plan adds the store, or changes it. */
     public boolean owns(StoreId store) {
         return changedStores.contains(store) || addedStores.contains(store);
+    }
+
+    /** Whether a write to one of these tables can reach a store that the plan adds, changes or reads. */
+    public boolean dependsOnAny(Collection<StoreId> tables) {
+        return tables.stream().anyMatch(table -> owns(table) || readStores.contains(table));
     }
 
     /** Something that this plan reads, and the other changes. */

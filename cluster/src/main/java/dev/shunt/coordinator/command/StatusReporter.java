@@ -16,6 +16,7 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.Publication;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
@@ -78,6 +79,7 @@ final class StatusReporter {
                 && !isStuck(lagSeconds)
                 && generations.isServing()
                 && generations.isBalanced();
+        Publication readable = term.ledger().readable();
         return new Status(
                 term.transport().self().number(),
                 term.number(),
@@ -92,9 +94,8 @@ final class StatusReporter {
                 state.checkpoint().id().number(),
                 nodes,
                 generations.migrations(state),
-                state.published()
-                        .freeze()
-                        .or(() -> state.published().setAside().stream()
+                readable.freeze()
+                        .or(() -> readable.setAside().stream()
                                 .flatMap(group -> group.freeze().stream())
                                 .findFirst())
                         .map(freeze -> new CatchingUp(

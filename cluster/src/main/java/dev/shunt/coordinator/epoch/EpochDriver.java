@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -326,7 +327,11 @@ final class EpochDriver {
                 && reachesFrontier(work.journal(), writes.load().isPresent());
         trackBuilds(
                 reports,
-                Optional.of(point).filter(_ -> publishable && writes.load().isEmpty()),
+                build -> publishable
+                        && (writes.load().isEmpty()
+                                || work.twins()
+                                        .filter(some -> !some.reach(build.footprint()))
+                                        .isPresent()),
                 failures.stream()
                         .filter(failure -> !StoreId.isTwin(failure.check()))
                         .toList());
@@ -408,11 +413,11 @@ final class EpochDriver {
         }
     }
 
-    private void trackBuilds(List<EpochReport> reports, Optional<CommitPoint> wholePoint, List<RowFailure> failures) {
+    private void trackBuilds(List<EpochReport> reports, Predicate<MigrationBuild> isWhole, List<RowFailure> failures) {
         for (MigrationBuild build : builds) {
             checkpoints.progressed(build.after(
                     reports,
-                    wholePoint,
+                    Optional.of(point).filter(_ -> isWhole.test(build)),
                     failures,
                     reason -> workers.attempt(new Step.RollBack(
                             build.migration(), reason, term.loop().wallMillis()))));
@@ -422,8 +427,8 @@ final class EpochDriver {
     /** One that was built too late for the twins of a large load is served only after that. */
     private List<Long> heldBy(Journal journal) {
         return journal.held().stream()
+                .filter(held -> !term.ledger().lacksTwins(held.migration()))
                 .map(held -> held.migration().id())
-                .filter(id -> !term.ledger().lacksTwins(id))
                 .toList();
     }
 

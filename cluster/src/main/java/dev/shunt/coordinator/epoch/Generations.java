@@ -87,7 +87,7 @@ public final class Generations {
         long now = term.loop().wallMillis();
         return Stream.concat(
                         state.journal().running().stream().map(current -> current.report(now, unsaved)),
-                        state.journal().queuedReports(now, term.ledger().hasUnpublishedLargeLoad()).stream())
+                        state.journal().queuedReports(now, term.ledger()::loadInTheWayOf).stream())
                 .toList();
     }
 

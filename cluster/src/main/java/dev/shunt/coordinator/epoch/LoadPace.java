@@ -53,6 +53,11 @@ public final class LoadPace {
         return speedOf(load).isPresent() ? mostRowsWhole(load) : shareOfLimit(3);
     }
 
+    /** Empty unless loads of the same tables have been timed. */
+    public Optional<Duration> timeFor(LoadManifest load) {
+        return speedOf(load).map(speed -> Duration.ofMillis((long) (1000.0 * load.rows() / speed)));
+    }
+
     /** The load is about to be committed. */
     public void expect(LoadManifest load) {
         tablesOfLoads.put(load.load(), Set.copyOf(load.keys().tables()));

@@ -10,6 +10,7 @@ import dev.shunt.estimate.Countdown;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class MigrationBuild {
         return atStart.migration().id();
     }
 
+    PlanFootprint footprint() {
+        return atStart.migration().footprint();
+    }
+
     /** The way back from a rebuild is another build of the same migration. */
     boolean isOf(RunningMigration running) {
         return running.migration().id() == migration() && running.isUndoing() == atStart.isUndoing();
@@ -84,7 +89,7 @@ final class MigrationBuild {
      * Takes note of an epoch. Checks are judged only once all is built and at the end of a transaction, as rows fail in
      * passing before.
      *
-     * @param wholePoint where the epoch ended, if it can be published
+     * @param wholePoint where the epoch ended, if it can be published, and no part of an unfinished load is in these stores
      * @param rollBack is given the reason, if a row fails one of the migration's checks
      */
     FillProgress after(

@@ -109,7 +109,7 @@ public final class Migrations {
                     .filter(running ->
                             running.readyToSwap() && !running.migration().hold())
                     .filter(running -> !(running.migration().needsFilling()
-                            && term.ledger().lacksTwins(running.migration().id())))
+                            && term.ledger().lacksTwins(running.migration())))
                     .map(running -> conclusion(running, journal))
                     .flatMap(Optional::stream)
                     .findFirst()
@@ -126,7 +126,7 @@ public final class Migrations {
         long id = ready.migration().id();
         Map<String, List<StoreId>> checks =
                 ready.isUndoing() ? Map.of() : ready.migration().retakenChecks(journal.live());
-        Publication published = term.state().published();
+        Publication published = term.ledger().frontierFor(ready.migration().footprint());
         if (!checks.isEmpty()
                 && !published
                         .point()
@@ -151,9 +151,7 @@ public final class Migrations {
     }
 
     public List<MigrationReport> history() {
-        return term.state()
-                .journal()
-                .reports(term.loop().wallMillis(), term.ledger().hasUnpublishedLargeLoad());
+        return term.state().journal().reports(term.loop().wallMillis(), term.ledger()::loadInTheWayOf);
     }
 
     private Step swap(long migration) {

@@ -70,7 +70,7 @@ final class Restarts {
         Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(last.earlier, MOST_DOUBLINGS));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
-                && restart.canBeginAt(term.state().published())
+                && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
                 && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
     }
 

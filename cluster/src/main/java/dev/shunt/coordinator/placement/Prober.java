@@ -111,7 +111,7 @@ public final class Prober {
                 state.checkpoint().id(),
                 state.published().epoch(),
                 term.ledger().latest().epoch(),
-                state.published().version(),
+                term.ledger().readable().version(),
                 retention,
                 assigned,
                 repairs,

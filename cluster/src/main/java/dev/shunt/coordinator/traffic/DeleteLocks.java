@@ -4,6 +4,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.Deletions;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
@@ -78,7 +79,12 @@ public final class DeleteLocks {
 
     /** A reservation holds back the commit of whoever has counted a row within its bounds, so it lets those end first. */
     public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request, LoadKeeper loads) {
-        if (!loads.canReserve(request) || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))) {
+        if (!loads.canReserve(request)
+                || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))
+                || (!term.ledger().hasLargeLoad()
+                        && writes.waitsForAWindow(
+                                request.load(),
+                                request.bounds().stream().map(KeyBounds::table).toList()))) {
             return CompletableFuture.completedFuture(false);
         }
         var holder = new WritePart.Id(NO_GATEWAY, request.load());

@@ -18,6 +18,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -69,6 +70,7 @@ public final class WriteIntake {
     private final Pace pace;
     private final Generations generations;
     private final LockedKeys lockedKeys;
+    private final ClosingWindows windows;
     private final List<Waiting> queue = new ArrayList<>();
     /** When each write first came that has been told to come again. It keeps its place in the queue. */
     private final Map<WritePart.Id, Duration> turnedAway = new HashMap<>();
@@ -86,6 +88,7 @@ public final class WriteIntake {
         this.roster = roster;
         this.pace = pace;
         lockedKeys = new LockedKeys(term, roster);
+        windows = new ClosingWindows(term);
     }
 
     public CompletableFuture<WriteResult> submit(WritePart part) {
@@ -122,7 +125,8 @@ public final class WriteIntake {
         if (request.pauseFor().isEmpty()
                 || pause.isPresent()
                 || term.ledger().hasLargeLoad()
-                || lockedKeys.owesATurn()) {
+                || lockedKeys.owesATurn()
+                || waitsForAWindow(request.pauseFor().get(), request.after().keySet())) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -134,6 +138,11 @@ public final class WriteIntake {
 
     public LockedKeys lockedKeys() {
         return lockedKeys;
+    }
+
+    /** For a load of which nothing is known but that it is large. */
+    boolean waitsForAWindow(long load, Collection<StoreId> tables) {
+        return windows.holdBack(load, tables, Optional.empty());
     }
 
     public void review() {
@@ -246,13 +255,23 @@ public final class WriteIntake {
     }
 
     private boolean isHeldBackByLargeLoad(WritePart part) {
-        if (part.load().filter(this::isLarge).filter(this::isNewAndUnreserved).isPresent()
-                && (term.ledger().hasMigrationWaitingForLoads() || lockedKeys.owesATurn())) {
+        Optional<LoadManifest> large = part.load().filter(this::isLarge).filter(this::isNewAndUnreserved);
+        if (large.isPresent()
+                && (term.ledger().hasMigrationWaitingForLoads()
+                        || lockedKeys.owesATurn()
+                        || waitsForAWindow(large.get()))) {
             return true;
         }
         long slackRows = Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
         return term.ledger()
                 .holdsBack(part, largeRows(part), slackRows, term.limits().backlogBytes() / 2);
+    }
+
+    /** Most loads that are large only because none like them has been timed are over in a moment. */
+    private boolean waitsForAWindow(LoadManifest load) {
+        Optional<Duration> takes = pace.loads().timeFor(load);
+        return (takes.isPresent() || load.rows() >= term.limits().largeLoadRows())
+                && windows.holdBack(load.load(), load.keys().tables(), takes);
     }
 
     private boolean isNewAndUnreserved(LoadManifest load) {

@@ -287,6 +287,11 @@ public final class MigrationAudit implements Observer {
                 restarting.put(step.migration(), Long.MIN_VALUE);
                 anySetAside |= rebuilds.remove(step.migration());
             }
+            case Step.PublishInterim _ ->
+                commit.before().journal().running().stream()
+                        .filter(was -> !commit.after().journal().running().contains(was))
+                        .forEach(was -> world.count("migration: left %s during a large load%s"
+                                .formatted(was.phase(), was.migration().needsFilling() ? ", after a build" : "")));
             case Step.SetAsideStores step -> {
                 world.check(expectedCauses.contains(step.cause()), "%s without cause", step);
                 anySetAside = true;

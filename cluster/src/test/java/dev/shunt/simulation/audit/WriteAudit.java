@@ -134,6 +134,12 @@ public final class WriteAudit implements Observer {
             }
         }
         Step step = commit.entry().step();
+        if (step instanceof Step.ReserveLoad && !tables.lastKey().covers(commit.end())) {
+            // No client here ever commits one, so it is a load of no rows.
+            loadsAreQueued = true;
+            putsAt.put(commit.end(), List.of());
+            tables.put(commit.end(), tables.lastEntry().getValue());
+        }
         if (loadsAreQueued && (step instanceof Step.AdvanceLoad || step instanceof Step.BeginMigration)) {
             // The model has had these rows since their commit, so a read that shows only some of them is found wrong.
             while (!tables.lastKey().covers(commit.end())) {

@@ -31,6 +31,13 @@ public final class Rows {
         return Stream.generate(() -> change(basis)).limit(world.between(1, 6)).toList();
     }
 
+    /** Only one of them has orders, so that most other writes can go on beside them. */
+    List<Put> manyCustomers(Client.Reading basis) {
+        return IntStream.range(CUSTOMERS - 1, CUSTOMERS + world.between(5, 15))
+                .mapToObj(id -> customer(id, basis.publication().version()))
+                .toList();
+    }
+
     List<Put> increment(Client.Reading basis) {
         int id = world.between(1, 2);
         int seen = basis.rows().get("counters").stream()

@@ -20,6 +20,7 @@ public final class Traffic {
     private final Rows rows;
     private final Duration longestThought;
     private boolean stopped;
+    private boolean loadsCustomers;
 
     public Traffic(World world, Rows rows, Duration longestThought) {
         this.world = world;
@@ -30,6 +31,11 @@ public final class Traffic {
     public void join(Client client) {
         later(client, () -> read(client));
         later(client, () -> refresh(client));
+    }
+
+    /** From now on, writers now and then load many customers, of which most migrations read nothing. */
+    public void alsoLoadCustomers() {
+        loadsCustomers = true;
     }
 
     /** What is under way is still finished. */
@@ -71,10 +77,21 @@ public final class Traffic {
                     if (basis.catalog().tables().isEmpty()) {
                         later(client, () -> refresh(client));
                     } else {
+                        if (loadsCustomers && world.chance(0.6)) {
+                            loadCustomers(client, basis);
+                        }
                         write(client, basis, rows.increment(basis));
                     }
                 },
                 () -> refresh(client));
+    }
+
+    private void loadCustomers(Client client, Client.Reading basis) {
+        client.gateway().loop().await(client.load(basis, rows.manyCustomers(basis)), _ -> {}, failure -> {
+            if (!(failure instanceof SqlException)) {
+                bug(failure);
+            }
+        });
     }
 
     private void write(Client client, Client.Reading basis, List<Put> puts) {
