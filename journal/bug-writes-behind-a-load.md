@@ -28,14 +28,27 @@ The rebuild of a view that was set aside used to wait for the frontier, and so f
 Such a write waits, unacknowledged, until the load has ended, as it would in PostgreSQL. That can pass the ten seconds of P10, and is in the known issues. The alternatives were:
 - *Show it at once, and let it win.* Readers see it before the load, and the end result has it after. No order explains both, so that is a wrong answer.
 - *Show it at once, and let the load win.* A large `UPDATE` or `DELETE` has worked from the old row, so the write would be lost, or the statement would have to
-  fail, against P23. For those no design can acknowledge and show the write in time, short of evaluating the statement again for that row. For a `COPY` it would be
-  right, but counts would then have to leave the load out, and a hash that collides would lose a write and not only delay it.
+  fail, against P23. For those no design can acknowledge and show the write in time, short of evaluating the statement again for that row. For a `COPY` it is
+  right: see below.
 - *Acknowledge it and show it late.* All later writes would have to be hidden too, which is the bug.
 
 The same holds for a `DELETE` of a row that the load changes. If a purge has counted that row, a `DELETE` that answers 1 has counted it twice, and one that answers 0
 leaves a row that reads go on showing. Beside an `UPDATE`, deleting it first would make that statement's count untrue, and deleting it second would be seen too early.
 
 A statement that is run again after a conflict does not know its keys while it reads, so all within its bounds are locked for that time.
+
+## A blind load gives way
+A load that has read, counted and deleted nothing, and moves no source's offset, could as well have committed later, and its client has not been answered yet. So it counts as committed at its end,
+which is where readers see it. Another transaction's change of one of its keys is readdressed in the ledger to the table's twin alone: readers see it at once, and the live table, which has or will get the load's row,
+never does. A `DELETE` counts in the twin and in such pending changes, and waits for nothing. Whoever has read a key from a twin and commits after the load's end still conflicts.
+
+A wrong "the load has this key" would now lose a write, and the usual hash is easy to collide. So a key that it finds must also be in a second set, of 64 bits of SHA-256, which the coordinator reads from
+the files when first needed. If not, the write waits as before. So does another load, as files cannot be divided by key.
+
+Tests: `CostlyLoadTest.*ACopy*`, a storm of copies whose model applies each at its end, and `LargeTransactionIT`. The tests of locks there now use a load that has read a row.
+
+Cost: **such a write is overwritten by the `COPY`, where it used to wait and win.** A client that got `40003` for the `COPY` cannot count on its next write coming after it, as the guarantees already said.
+The files of a blind load stay until its end, and the first such write waits for one more pass over them. Two more fields at feature level 2.
 
 ## What a review found
 - **Loads of the same keys starved their other writers.** The next load took the locks in the moment that the last gave them up. A `DELETE`, which asks again and again,

@@ -151,7 +151,7 @@ class LargeTransactionIT {
                 var threads = Executors.newSingleThreadExecutor();
                 Statement statement = other.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copy(large, 0, 5 * ROWS);
+                copyAndLock(large, 5 * ROWS);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -174,7 +174,7 @@ class LargeTransactionIT {
                 var threads = Executors.newSingleThreadExecutor();
                 Statement statement = other.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copy(large, 0, 5 * ROWS);
+                copyAndLock(large, 5 * ROWS);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -193,6 +193,30 @@ class LargeTransactionIT {
                     .isEqualTo(3);
             copy.get();
             assertTotal(5 * ROWS + 80_000 - 5, 5 * ROWS + 80_000 - 5);
+        }
+    }
+
+    @Test
+    void writersOfTheRowsOfALargeCopyAloneGoBeforeIt(@TempDir Path ownFolder) throws Exception {
+        try (LocalCluster slow = moveToASlowCluster(ownFolder);
+                var threads = Executors.newSingleThreadExecutor();
+                Statement statement = other.createStatement()) {
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, 5 * ROWS);
+                return null;
+            });
+            awaitMidLoad(slow, copy);
+            long last = 2 * (5L * ROWS - 1);
+            long t0 = System.nanoTime();
+            statement.execute("INSERT INTO items VALUES (2, 8), (3, 8), (%d, 8)".formatted(last));
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (4, %d, %d)".formatted(last - 2, last)))
+                    .isEqualTo(2);
+            statement.execute("UPDATE items SET n = n + 100 WHERE id = 2");
+            assertThat(Postgres.query(other, "TABLE total")).containsExactly(List.of("" + ROWS, "" + (ROWS + 114)));
+            System.err.println("MARGIN a " + (System.nanoTime() - t0) / 1e9);
+            copy.get();
+            System.err.println("MARGIN b " + (System.nanoTime() - t0) / 1e9);
+            assertTotal(5 * ROWS + 1, 5 * ROWS + 8);
         }
     }
 
@@ -252,7 +276,7 @@ class LargeTransactionIT {
                 Connection incrementer = slow.connect(0);
                 Statement reads = reader.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copy(large, 0, rows);
+                copyAndLock(large, rows);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -362,6 +386,13 @@ class LargeTransactionIT {
     private void assertTotal(long items, long n) throws SQLException {
         Postgres.execute(other, "FLUSH");
         assertThat(Postgres.query(other, "TABLE total")).containsExactly(List.of("" + items, "" + n));
+    }
+
+    /** A transaction that depends on a row does not give way to other writers. */
+    private static void copyAndLock(Connection connection, int rows) throws SQLException, IOException {
+        Postgres.execute(connection, "BEGIN; UPDATE items SET n = 1 WHERE id = 0");
+        copy(connection, 0, rows);
+        Postgres.execute(connection, "COMMIT");
     }
 
     /** Every second key from the first on, with n = 1. */

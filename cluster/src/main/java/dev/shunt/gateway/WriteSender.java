@@ -138,7 +138,8 @@ final class WriteSender {
     private static SqlException notYetVisible(SqlException failure) {
         return new SqlException(
                 SqlState.OUTCOME_UNKNOWN,
-                "the transaction was committed, but may not be visible yet: " + failure.getMessage());
+                "the transaction was committed, but may not be visible yet, and can overwrite other writes until it is: "
+                        + failure.getMessage());
     }
 
     private void awaitVisible(CommitPoint point) {

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * A load that is committed, but would take so many epochs that it enters the backlog only a few slices at a time. Other
  * transactions enter between those, and so are neither held up nor hidden by it.
  *
- * <p>With {@link LoadLocks}, none of them has a key of the load's, so their order does not matter.
+ * <p>With {@link LoadLocks}, none of them changes a key of the load's but in a twin, so their order does not matter.
  *
  * <p>A cluster at the first feature level has neither those nor twins. There a change within the bounds of the load's keys
  * waits here, behind its slices, so that it wins, and the load has ended only when those have gone too. Nobody can tell
@@ -116,8 +116,8 @@ final class LargeLoad {
 
     /** Ends the reservation, with the rows of its load or with none. They go before all that has waited. */
     void stopWaiting(Optional<LoadManifest> rows) {
-        locks = locks.map(held -> rows.map(load -> LoadLocks.of(load, Optional.empty()))
-                .orElseGet(() -> LoadLocks.ofBounds(held.load(), List.of())));
+        locks = locks.map(
+                held -> rows.map(LoadLocks::ofReserved).orElseGet(() -> LoadLocks.ofBounds(held.load(), List.of())));
         List<Portion> waiting = List.copyOf(queue);
         queue.clear();
         rows.ifPresent(load -> load.portions().forEach(this::enqueue));
@@ -148,8 +148,8 @@ final class LargeLoad {
     /** Those from which any coordinator can learn which keys are locked, even after a checkpoint holds their rows. */
     Stream<LoadFile> filesOfLockedKeys() {
         return locks
-                .flatMap(LoadLocks::rows)
-                .filter(rows -> rows.keys().hashes().isEmpty())
+                .flatMap(held -> held.rows()
+                        .filter(rows -> held.givesWay() || rows.keys().hashes().isEmpty()))
                 .stream()
                 .flatMap(LoadManifest::files);
     }

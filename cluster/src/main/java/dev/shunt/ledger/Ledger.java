@@ -182,6 +182,11 @@ public final class Ledger implements LogApplier {
                 || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
     }
 
+    /** Beside the load that holds the {@link #locks}. */
+    public synchronized Optional<StoreId> twinOf(StoreId store) {
+        return largeLoad().flatMap(twinned::of).flatMap(twins -> twins.twinOf(store));
+    }
+
     /** The same stores, with its origin in the place of each twin. Twins that have gone are left out. */
     public synchronized List<StoreId> originsOf(List<StoreId> stores) {
         return stores.stream()
@@ -425,7 +430,8 @@ public final class Ledger implements LogApplier {
                 new Verdict(
                         true,
                         step.parts().stream()
-                                .map(part -> transactions.accept(part, writableTables(), this::isDurable, step))
+                                .map(part -> transactions.accept(
+                                        part, writableTables(), this::isDurable, this::twinOf, step))
                                 .toList());
             case Step.AdvanceLoad(long rows, Optional<Boolean> dividing) -> {
                 transactions.advanceLoad(rows, dividing.orElse(false));

@@ -36,8 +36,16 @@ public sealed interface Step {
         }
     }
 
-    /** Says that a transaction has none of the keys that this large load has locked. */
-    record Cleared(WritePart.Id transaction, long load) {}
+    /**
+     * Says that a transaction has none of the keys that this large load has locked.
+     *
+     * @param overwritten the hashes of those that it writes all the same, as the load {@linkplain LoadLocks#givesWay gives way}
+     */
+    record Cleared(WritePart.Id transaction, long load, Optional<List<Long>> overwritten) {
+        public Cleared(WritePart.Id transaction, long load) {
+            this(transaction, load, Optional.empty());
+        }
+    }
 
     /**
      * Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds.

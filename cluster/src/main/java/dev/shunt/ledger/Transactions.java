@@ -3,6 +3,8 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeptFiles;
@@ -22,7 +24,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
@@ -148,14 +152,20 @@ final class Transactions {
                         && !hasReserved(part));
     }
 
+    /** One that was given against an earlier load counts for nothing. */
+    private Optional<Step.Cleared> clearanceOf(WritePart part, Step.AcceptWrites step) {
+        return locks().flatMap(held -> step.cleared().orElse(List.of()).stream()
+                .filter(cleared -> cleared.transaction().equals(part.transaction()) && cleared.load() == held.load())
+                .findFirst());
+    }
+
     private boolean isLockedOut(WritePart part, List<ChangeBlock> blocks, Step.AcceptWrites step) {
         return !hasReserved(part)
-                && locks().filter(held -> !step.cleared()
-                                .orElse(List.of())
-                                .contains(new Step.Cleared(part.transaction(), held.load())))
-                        .filter(held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
-                                .map(hashes -> hashes.length > 0)
-                                .orElse(true))
+                && clearanceOf(part, step).isEmpty()
+                && locks().filter(
+                                held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
+                                        .map(hashes -> hashes.length > 0)
+                                        .orElse(true))
                         .isPresent();
     }
 
@@ -222,7 +232,13 @@ final class Transactions {
         staged.remove(transaction);
     }
 
-    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable, Step.AcceptWrites step) {
+    /** {@code twins} gives a table's twin beside the large load. */
+    WriteResult accept(
+            WritePart part,
+            Set<Long> liveTables,
+            Predicate<LoadFile> durable,
+            Function<StoreId, Optional<StoreId>> twins,
+            Step.AcceptWrites step) {
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
             return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
@@ -257,8 +273,13 @@ final class Transactions {
         boolean lost = part.load().isPresent()
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
-        Outcome outcome =
-                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, step);
+        UnaryOperator<ChangeBlock> directed = clearanceOf(part, step)
+                .flatMap(Step.Cleared::overwritten)
+                .<UnaryOperator<ChangeBlock>>map(keys -> block -> keptFromOrigins(block, Set.copyOf(keys), twins))
+                .orElse(UnaryOperator.identity());
+        Outcome outcome = lost
+                ? new Outcome.LoadLost()
+                : decide(blocks, directed, part.commitIf().get(), liveTables, step);
         if (outcome instanceof Outcome.Committed(CommitPoint point)) {
             recentDeletions.ifPresent(recent -> deletedBy(part, blocks)
                     .filter(keys -> !keys.bounds().isEmpty())
@@ -269,6 +290,21 @@ final class Transactions {
         }
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
+    }
+
+    /** The load's row is in the origin already, or will be. The changes of these keys are only for those who read before its end. */
+    private static ChangeBlock keptFromOrigins(
+            ChangeBlock block, Set<Long> overwritten, Function<StoreId, Optional<StoreId>> twins) {
+        var directed = new ChangeBlock.Builder();
+        block.forEach(change -> {
+            if (overwritten.contains(WritePart.keyHash(change.table(), change.key()))) {
+                twins.apply(change.table())
+                        .ifPresent(twin -> directed.add(new RowChange(twin, change.key(), change.row())));
+            } else {
+                directed.add(change);
+            }
+        });
+        return directed.build();
     }
 
     private boolean needsRecount(Deletions deletions) {
@@ -287,7 +323,11 @@ final class Transactions {
     }
 
     private Outcome decide(
-            List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, Step.AcceptWrites step) {
+            List<ChangeBlock> blocks,
+            UnaryOperator<ChangeBlock> directed,
+            WritePart.Conditions conditions,
+            Set<Long> liveTables,
+            Step.AcceptWrites step) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
@@ -304,9 +344,7 @@ final class Transactions {
         if (conditions.sourceOffset().isEmpty()
                 || conditions.load().isPresent()
                 || blocks.getFirst().rows() > 0) {
-            conditions
-                    .load()
-                    .ifPresentOrElse(load -> append(load, conditions.sourceOffset(), step), () -> append(blocks));
+            conditions.load().ifPresentOrElse(load -> append(load, conditions, step), () -> append(blocks, directed));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
@@ -321,21 +359,23 @@ final class Transactions {
         return new Outcome.Committed(backlog.end());
     }
 
-    private void append(List<ChangeBlock> blocks) {
+    private void append(List<ChangeBlock> blocks, UnaryOperator<ChangeBlock> directed) {
         for (int i = 0; i < blocks.size(); i++) {
             ChangeBlock block = blocks.get(i);
             KeysWritten keys = KeysWritten.of(block);
-            Portion portion = largeLoad.map(large -> large.follow(block, keys)).orElse(new Portion(block, List.of()));
+            Portion portion = largeLoad
+                    .map(large -> large.follow(directed.apply(block), keys))
+                    .orElse(new Portion(block, List.of()));
             backlog.add(portion, i == blocks.size() - 1, loadInProgress());
             recentKeys.add(backlog.end(), keys);
         }
     }
 
-    private void append(LoadManifest load, Optional<SourceOffset> offset, Step.AcceptWrites step) {
+    private void append(LoadManifest load, WritePart.Conditions conditions, Step.AcceptWrites step) {
         List<Portion> portions;
         if (load.rows() >= step.largeRows()) {
             largeLoad = Optional.of(
-                    new LargeLoad(backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, offset))));
+                    new LargeLoad(backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, conditions))));
             portions = List.of(Portion.EMPTY);
         } else {
             portions = largeLoad.map(large -> large.follow(load)).orElseGet(load::portions);

@@ -112,6 +112,13 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                 .toList();
     }
 
+    Optional<StoreId> twinOf(StoreId origin) {
+        return all.stream()
+                .filter(twin -> twin.origin.equals(origin))
+                .map(Twin::id)
+                .findFirst();
+    }
+
     Optional<StoreId> originOf(StoreId id) {
         return all.stream().filter(twin -> twin.id.equals(id)).map(Twin::origin).findFirst();
     }

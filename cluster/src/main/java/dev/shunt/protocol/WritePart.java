@@ -43,6 +43,16 @@ public record WritePart(
         public Conditions(long[] tables, KeysRead reads) {
             this(tables, reads, Optional.empty(), Optional.empty());
         }
+
+        /** Whether it only overwrites rows and depends on none, as a {@code COPY} does, and so would commit at any later point too. */
+        public boolean isBlind() {
+            return reads.tables().isEmpty()
+                    && sourceOffset.isEmpty()
+                    && deletions
+                            .filter(all -> all.keys().bounds().isEmpty()
+                                    && all.counted().tables().isEmpty())
+                            .isPresent();
+        }
     }
 
     /** A collision can only refuse a write that could have been let in. */

@@ -40,7 +40,12 @@ class RandomFaultsTest {
 
     @Test
     void migrationsOfOtherTablesEndDuringALongLoadThroughAStorm() {
-        storm(Math.ceilDiv(SEEDS, 10), RandomRun::withLongLoadsOfOneTable);
+        storm(Math.ceilDiv(SEEDS, 20), RandomRun::withLongLoadsOfOneTable);
+    }
+
+    @Test
+    void writesOfTheKeysOfALongCopyAreSeenUntilItOverwritesThemThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 20), RandomRun::withLongCopies);
     }
 
     @Test

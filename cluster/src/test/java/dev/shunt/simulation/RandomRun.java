@@ -9,6 +9,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.World;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One seed's run: writes, reads and migrations through a storm, and then a calm. */
@@ -30,6 +32,7 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
+    private Runnable afterSetUp = () -> {};
     private Runnable atEnd = () -> {};
     private boolean ending;
 
@@ -79,27 +82,30 @@ final class RandomRun {
 
     /** Epochs are slow too, so that the loads last for seconds, and faults, migrations and heavy writes meet their twins. */
     static World withLongLoads(long seed) {
-        return withLongLoads(seed, false);
+        return withLongLoads(seed, true, _ -> {});
     }
 
     /** Most of the loads are of a table that few migrations read, so that those are built, held and swapped in mid-load. */
     static World withLongLoadsOfOneTable(long seed) {
-        return withLongLoads(seed, true);
+        return withLongLoads(seed, seed % 5 == 0, Traffic::alsoLoadCustomers);
     }
 
-    private static World withLongLoads(long seed, boolean ofOneTable) {
+    /** Most of the loads are blind, so that other writes of their keys go ahead of them. */
+    static World withLongCopies(long seed) {
+        return withLongLoads(seed, seed % 5 == 0, isAtFirstLevel(seed) ? _ -> {} : Traffic::alsoCopy);
+    }
+
+    private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<Traffic> moreLoads) {
         var world = new World(seed);
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
         var run = new RandomRun(
                 world,
-                seed % 8 == 6 ? setup.atFirstFeatureLevel() : setup,
+                isAtFirstLevel(seed) ? setup.atFirstFeatureLevel() : setup,
                 seed % 2 == 0,
                 seed % 3 == 0,
-                !ofOneTable || seed % 5 == 0);
-        if (ofOneTable) {
-            run.cluster.traffic.alsoLoadCustomers();
-        }
+                writesAreLoads);
+        run.afterSetUp = () -> moreLoads.accept(run.cluster.traffic);
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
         run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
@@ -113,6 +119,11 @@ final class RandomRun {
             run.run();
         }
         return world;
+    }
+
+    /** There a commit cannot say that it deletes nothing. */
+    private static boolean isAtFirstLevel(long seed) {
+        return seed % 8 == 6;
     }
 
     private static Setup withTinyLoads(World world, Setup drawn) {
@@ -167,7 +178,7 @@ final class RandomRun {
     }
 
     private void run() {
-        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows);
+        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows).thenRun(afterSetUp);
         int operators = team ? 4 : world.chance(0.2) ? 2 : 1;
         CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
                 Stream.generate(this::keepMigrating).limit(operators).toList()));

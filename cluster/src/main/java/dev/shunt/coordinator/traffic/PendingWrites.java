@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
@@ -60,6 +61,7 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                 .portionsAfter(from, request.bounds())
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
+        Optional<StoreId> twin = term.ledger().twinOf(request.bounds().table());
         // The log moves on meanwhile.
         if (term.hasEnded() || !locks.equals(term.ledger().locks())) {
             return later(request);
@@ -76,7 +78,7 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                         locks.filter(held -> held.load() == file.name().load()).isPresent());
         return term.inBackground(() -> new Pending(
                 frontier,
-                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, copies),
+                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, twin, copies),
                 upTo,
                 table,
                 contested));
@@ -95,18 +97,22 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
         return answer;
     }
 
-    private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {
+    /** Changes that go to the {@code twin} alone count too. Their keys are the load's, which get no others meanwhile. */
+    private static List<Portion> narrowed(
+            List<Portion> all, FindPending request, Optional<StoreId> twin, FileCopies copies) {
         StoreId table = request.bounds().table();
         var wanted = new LongOpenHashSet(request.hashes());
         var kept = new ArrayList<Portion>();
         var changes = new ChangeBlock.Builder();
         for (Portion portion : all) {
             ChangeBlock.Builder current = changes;
-            portion.changes().forEachKey(table, (key, hasRow) -> {
+            BiConsumer<byte[], Boolean> keepIfWanted = (key, hasRow) -> {
                 if (wanted.contains(WritePart.keyHash(table, key))) {
                     current.add(hasRow ? new RowChange(table, key, SOME_ROW) : RowChange.delete(table, key));
                 }
-            });
+            };
+            portion.changes().forEachKey(table, keepIfWanted);
+            twin.ifPresent(id -> portion.changes().forEachKey(id, keepIfWanted));
             // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
             if (!portion.files().isEmpty()) {
                 kept.add(new Portion(

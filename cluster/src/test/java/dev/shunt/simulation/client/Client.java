@@ -8,8 +8,11 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
@@ -32,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads and writes through one node, and reports all that it sends and gets to the audits. */
@@ -137,6 +141,40 @@ public final class Client {
                             List.of(ChangeBlock.EMPTY),
                             new WritePart.Conditions(
                                     new long[0], KeysRead.NONE, Optional.empty(), Optional.of(manifest))));
+        });
+    }
+
+    /** The same, but it says that it deletes nothing, as a {@code COPY} does. Its slices have about so many bytes. */
+    public CompletableFuture<Outcome> copy(Reading basis, List<Put> puts, int sliceBytes) {
+        return copy(basis, puts, sliceBytes, UnaryOperator.identity());
+    }
+
+    public CompletableFuture<Outcome> copy(
+            Reading basis, List<Put> puts, int sliceBytes, UnaryOperator<LoadManifest> edit) {
+        List<RowChange> changes = puts.stream()
+                .map(put -> encode(basis.catalog.tables().get(put.table()), put))
+                .toList();
+        long[] tables = puts.stream()
+                .map(Put::table)
+                .distinct()
+                .map(basis.catalog.tables()::get)
+                .mapToLong(WritePart::fingerprint)
+                .toArray();
+        var none = new Deletions(new KeysWritten(List.of(), Optional.empty()), KeysRead.NONE, Optional.empty());
+        return gateway.withLoad(sliceBytes, upload -> {
+            audits.writes().copying(upload.number(), puts);
+            return Loading.fill(upload, changes)
+                    .thenCompose(_ -> upload.finish())
+                    .thenApply(edit)
+                    .thenCompose(manifest -> commit(
+                            puts,
+                            List.of(ChangeBlock.EMPTY),
+                            new WritePart.Conditions(
+                                    tables,
+                                    KeysRead.NONE,
+                                    Optional.empty(),
+                                    Optional.of(manifest),
+                                    Optional.of(none))));
         });
     }
 

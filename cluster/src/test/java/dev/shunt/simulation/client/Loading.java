@@ -40,7 +40,7 @@ record Loading(World world, EventDrivenGateway gateway) {
                 });
     }
 
-    private CompletableFuture<?> fill(Upload upload, List<RowChange> changes) {
+    static CompletableFuture<?> fill(Upload upload, List<RowChange> changes) {
         for (int i = 0; i < changes.size(); i++) {
             upload.add(changes.get(i));
             if (upload.isSliceFull()) {

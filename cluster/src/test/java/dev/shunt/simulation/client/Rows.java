@@ -38,6 +38,14 @@ public final class Rows {
                 .toList();
     }
 
+    /** None is deleted, and a key may come twice. */
+    List<Put> manyRows(Client.Reading basis) {
+        return Stream.generate(() -> change(basis))
+                .filter(put -> !put.values().isEmpty())
+                .limit(world.between(5, 15))
+                .toList();
+    }
+
     List<Put> increment(Client.Reading basis) {
         int id = world.between(1, 2);
         int seen = basis.rows().get("counters").stream()

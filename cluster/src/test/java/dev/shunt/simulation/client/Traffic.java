@@ -9,7 +9,9 @@ import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Keeps a reader and a writer going on each node, for as long as that node's process lives. */
@@ -20,7 +22,7 @@ public final class Traffic {
     private final Rows rows;
     private final Duration longestThought;
     private boolean stopped;
-    private boolean loadsCustomers;
+    private Optional<BiFunction<Client, Client.Reading, CompletableFuture<Outcome>>> loads = Optional.empty();
 
     public Traffic(World world, Rows rows, Duration longestThought) {
         this.world = world;
@@ -35,7 +37,13 @@ public final class Traffic {
 
     /** From now on, writers now and then load many customers, of which most migrations read nothing. */
     public void alsoLoadCustomers() {
-        loadsCustomers = true;
+        loads = Optional.of((client, basis) -> client.load(basis, rows.manyCustomers(basis)));
+    }
+
+    /** From now on, writers now and then copy in many of the rows that the others write. */
+    public void alsoCopy() {
+        loads = Optional.of(
+                (client, basis) -> client.copy(basis, rows.manyRows(basis), world.pick(List.of(1, 60, 1_000))));
     }
 
     /** What is under way is still finished. */
@@ -77,8 +85,8 @@ public final class Traffic {
                     if (basis.catalog().tables().isEmpty()) {
                         later(client, () -> refresh(client));
                     } else {
-                        if (loadsCustomers && world.chance(0.6)) {
-                            loadCustomers(client, basis);
+                        if (loads.isPresent() && world.chance(0.6)) {
+                            load(client, basis);
                         }
                         write(client, basis, rows.increment(basis));
                     }
@@ -86,8 +94,8 @@ public final class Traffic {
                 () -> refresh(client));
     }
 
-    private void loadCustomers(Client client, Client.Reading basis) {
-        client.gateway().loop().await(client.load(basis, rows.manyCustomers(basis)), _ -> {}, failure -> {
+    private void load(Client client, Client.Reading basis) {
+        client.gateway().loop().await(loads.orElseThrow().apply(client, basis), _ -> {}, failure -> {
             if (!(failure instanceof SqlException)) {
                 bug(failure);
             }
