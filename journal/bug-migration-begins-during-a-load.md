@@ -39,12 +39,13 @@ makes it wait before it begins. It may be reported on such an epoch because no l
 epoch before, under the same layout, so no build is swapped or served until it has its rows.
 
 **Fix, for a load of its own tables.** Once a part of the load is in the stores being built, one of the two must wait. Building their twins too would double the work and the disk that were admitted.
-So the load waits, before its commit, if the migration's window ends within a minute and the load may need a third of what is left (`ClosingWindows`).
+So the load waits, before its commit, if the migration's window ends within a minute and the load may need a third of what is left (`EndingMigrations`).
+It also waits for the checkpoint of a build that is done. That used to be judged between two loads, saved too late for twins, and so kept waiting through the second too.
 
 **What is left.** With more of the window left, or none, the load goes ahead, as ingest must not stop for a long migration. So does one of under 300,000 rows when none like it has been timed, as most
 of those are over at once. `CostlyLoadTest.aLoadOfMinutesDoesNotMakeAChangePassALongWindow` is expected to fail. At feature level 1 there are no twins, and every migration ends after the load.
 
-**Tests.** `CostlyLoadTest`: the cases `...OfOtherTables...`, `aLoadThatComesLater...` and `...WhileAWindowCloses` failed before. `RandomFaultsTest` has a storm whose loads are of one table.
+**Tests.** `CostlyLoadTest`: the cases `...OfOtherTables...`, `aLoadThatComesLater...`, `aBuildThatHasWaited...` and `...WhileAWindowCloses` failed before. `RandomFaultsTest` has a storm whose loads are of one table.
 
 **Cost.** A large transaction can wait up to a minute, or again after a failover, and one inside `BEGIN` that has read rows is more likely to meet a conflict then. No format changed, but at level 2 the ledger
 now ends migrations on `PublishInterim`.

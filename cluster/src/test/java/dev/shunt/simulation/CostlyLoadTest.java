@@ -290,6 +290,18 @@ class CostlyLoadTest {
         assertThat(awaitInTime(cluster.operator.promote(held.id())).phase()).isEqualTo(Phase.DONE);
     }
 
+    /** Otherwise it would be judged between the two, saved too late for twins, and so wait for the second too. */
+    @Test
+    void aBuildThatHasWaitedForALoadEndsBeforeTheNext() {
+        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        MigrationReport begun = regroup(new PlanOptions(false, false, true, Optional.empty()));
+        CompletableFuture<Outcome> next = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        awaitReadable(first);
+
+        assertThat(awaitInTime(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+        awaitInTime(next);
+    }
+
     @Test
     void aSecondLoadDoesNotTakeTheTurnOfAMigrationThatWaitedForTheFirst() {
         costlyLoad(ALWAYS_LARGE_ROWS + 100);

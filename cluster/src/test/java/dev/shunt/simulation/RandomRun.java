@@ -178,7 +178,8 @@ final class RandomRun {
     }
 
     private void run() {
-        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows).thenRun(afterSetUp);
+        CompletableFuture<?> loaded =
+                cluster.operator.setUp(Definition.PLAIN, cluster.rows).thenRun(afterSetUp);
         int operators = team ? 4 : world.chance(0.2) ? 2 : 1;
         CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
                 Stream.generate(this::keepMigrating).limit(operators).toList()));

@@ -141,6 +141,10 @@ final class EpochDriver {
                 && checkpoints.canBeDurable();
     }
 
+    boolean hasBuilt(RunningMigration running) {
+        return builds.stream().anyMatch(build -> build.isOf(running) && !build.hasWorkLeft());
+    }
+
     private boolean isNotBuilding() {
         return fills.filter(BuildDriver::isComputing).isEmpty();
     }

@@ -9,6 +9,7 @@ import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Generation;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.protocol.ToWorker;
@@ -129,6 +130,11 @@ public final class Generations {
     /** Whether more writes would make a failover take too long. */
     public boolean holdsWriters() {
         return running.filter(driver -> driver.holdsWriters(wantsToMove)).isPresent();
+    }
+
+    /** Whether its backfills are done, though perhaps no checkpoint holds that yet. */
+    public boolean hasBuilt(RunningMigration migration) {
+        return running.filter(driver -> driver.hasBuilt(migration)).isPresent();
     }
 
     private void reviewBalance(EpochDriver driver) {

@@ -82,7 +82,7 @@ public final class DeleteLocks {
         if (!loads.canReserve(request)
                 || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))
                 || (!term.ledger().hasLargeLoad()
-                        && writes.waitsForAWindow(
+                        && writes.waitsForAMigration(
                                 request.load(),
                                 request.bounds().stream().map(KeyBounds::table).toList()))) {
             return CompletableFuture.completedFuture(false);

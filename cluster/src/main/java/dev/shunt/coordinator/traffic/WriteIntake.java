@@ -70,7 +70,7 @@ public final class WriteIntake {
     private final Pace pace;
     private final Generations generations;
     private final LockedKeys lockedKeys;
-    private final ClosingWindows windows;
+    private final EndingMigrations endings;
     private final List<Waiting> queue = new ArrayList<>();
     /** When each write first came that has been told to come again. It keeps its place in the queue. */
     private final Map<WritePart.Id, Duration> turnedAway = new HashMap<>();
@@ -88,7 +88,7 @@ public final class WriteIntake {
         this.roster = roster;
         this.pace = pace;
         lockedKeys = new LockedKeys(term, roster);
-        windows = new ClosingWindows(term);
+        endings = new EndingMigrations(term, generations);
     }
 
     public CompletableFuture<WriteResult> submit(WritePart part) {
@@ -126,7 +126,7 @@ public final class WriteIntake {
                 || pause.isPresent()
                 || term.ledger().hasLargeLoad()
                 || lockedKeys.owesATurn()
-                || waitsForAWindow(request.pauseFor().get(), request.after().keySet())) {
+                || waitsForAMigration(request.pauseFor().get(), request.after().keySet())) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -141,8 +141,8 @@ public final class WriteIntake {
     }
 
     /** For a load of which nothing is known but that it is large. */
-    boolean waitsForAWindow(long load, Collection<StoreId> tables) {
-        return windows.holdBack(load, tables, Optional.empty());
+    boolean waitsForAMigration(long load, Collection<StoreId> tables) {
+        return endings.holdBack(load, tables, Optional.empty());
     }
 
     public void review() {
@@ -259,7 +259,7 @@ public final class WriteIntake {
         if (large.isPresent()
                 && (term.ledger().hasMigrationWaitingForLoads()
                         || lockedKeys.owesATurn()
-                        || waitsForAWindow(large.get()))) {
+                        || waitsForAMigration(large.get()))) {
             return true;
         }
         long slackRows = Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
@@ -268,10 +268,10 @@ public final class WriteIntake {
     }
 
     /** Most loads that are large only because none like them has been timed are over in a moment. */
-    private boolean waitsForAWindow(LoadManifest load) {
+    private boolean waitsForAMigration(LoadManifest load) {
         Optional<Duration> takes = pace.loads().timeFor(load);
         return (takes.isPresent() || load.rows() >= term.limits().largeLoadRows())
-                && windows.holdBack(load.load(), load.keys().tables(), takes);
+                && endings.holdBack(load.load(), load.keys().tables(), takes);
     }
 
     private boolean isNewAndUnreserved(LoadManifest load) {

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.traffic;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Migration;
@@ -13,10 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Lets a migration end before a large load that could make it pass its window. Once the load has a part of its rows in the
- * stores that are being built, those cannot be read until it has ended.
+ * Lets a migration end before a large load, if that could make it pass its window, or if it only has its build to save. Once
+ * the load has a part of its rows in the stores that are being built, those cannot be read until it has ended.
  */
-final class ClosingWindows {
+final class EndingMigrations {
     /** Half of what a gateway waits for a commit. A window with more left is not waited for, as ingest must go on. */
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
@@ -24,10 +25,12 @@ final class ClosingWindows {
     private static final int MARGIN = 3;
 
     private final LeaderTerm term;
+    private final Generations generations;
     private final Map<Long, Duration> waitingSince = new HashMap<>();
 
-    ClosingWindows(LeaderTerm term) {
+    EndingMigrations(LeaderTerm term, Generations generations) {
         this.term = term;
+        this.generations = generations;
     }
 
     /** Whether the load must wait. {@code takes} is how long it is thought to take, if that is known. */
@@ -37,10 +40,13 @@ final class ClosingWindows {
         boolean inTheWay = term.state().journal().filling().stream()
                 .filter(running -> !running.progress().finished())
                 .filter(running -> running.migration().footprint().dependsOnAny(tables))
-                .flatMap(running -> millisLeft(running).stream())
-                .anyMatch(left -> left > 0 && left <= needsMillis);
-        if (!inTheWay) {
-            return false;
+                .anyMatch(running -> generations.hasBuilt(running)
+                        || millisLeft(running)
+                                .filter(left -> left > 0 && left <= needsMillis)
+                                .isPresent());
+        if (!inTheWay || term.ledger().hasLargeLoad()) {
+            // The time behind another load does not count.
+            return inTheWay;
         }
         // One migration after another must not keep it out.
         waitingSince.keySet().retainAll(term.ledger().openLoads());
