@@ -20,6 +20,6 @@ would not. So a hold or backfill that brings the first clock is refused before i
 It cannot tick before its swap at level 1: a voter of 40f579d refuses those writes, and the ledgers would part. So its views are
 [withheld](bug-state-under-other-semantics.md#a-wrong-view-with-no-store-of-its-own-was-served) until an epoch holds a tick (`FirstTick`): in the schema `held` until
 `upgrade --finish`, and for a moment after the swap. The same goes for the cluster's own rebuild of a view that newly needs the clock.
-A coordinator that takes over in that very moment does not know of it, and serves the time of the plan until its own first tick.
+A coordinator that takes over just after such a swap waits for a tick of its own.
 
 **Test.** `SemanticsTest.aFirstClockThatAnotherReleaseAdmittedIsNotReadUntilItHasTicked`.

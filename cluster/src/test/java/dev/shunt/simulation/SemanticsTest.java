@@ -300,6 +300,8 @@ class SemanticsTest {
 
         rehearsal.await(cluster.operator.promote(rehearsal.migration().id()));
         assertThat(unreadableIn(pin(rehearsal))).containsExactly("extra");
+        failOver(rehearsal);
+        assertThat(unreadableIn(pin(rehearsal))).containsExactly("extra");
 
         rehearsal.await(client(rehearsal).tick(plan.next().catalog().tables().get(ClockTables.TICKS)));
         assertThat(unreadableIn(pin(rehearsal))).isEmpty();

@@ -53,8 +53,8 @@ public record Plan(
         return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
     }
 
-    /** Whether it may be read long after it was made, as it is held or has live rows to go through. */
-    public boolean outlastsItsTime(boolean hold) {
+    /** Whether one with these tables may first be read long after it was made, as it is held or has live rows to go through. */
+    public static boolean outlastsItsTime(List<TableChange> tables, boolean hold) {
         return hold || tables.stream().anyMatch(table -> !table.readsFrom().isEmpty());
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import java.util.Optional;
@@ -17,7 +18,7 @@ final class FirstClock {
         boolean wouldStandStill = shape.featureLevel() == Format.FIRST_FEATURE_LEVEL
                 && !live.hasClock()
                 && planned.plan().next().hasClock()
-                && planned.plan().outlastsItsTime(hold);
+                && Plan.outlastsItsTime(planned.plan().tables(), hold);
         return wouldStandStill && !planned.edits().isEmpty() ? Optional.of("""
                 The first view that uses the time would stand still until it is live, as the cluster is at feature level 1. Nothing was changed.
                 Run shunt upgrade --finish once all nodes run the new release, or first apply a view such as SELECT now() by itself.""") : Optional.empty();

@@ -1,28 +1,37 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.algebra.ClockTables;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.MigrationHistory;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.Format;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * At the first feature level, ledgers take no ticks for a clock that is not live. So the views of a migration that brings the
  * first one have the time of its plan, however long ago that was, until an epoch holds a tick.
  */
 public final class FirstTick {
+    /** If epochs were published for this long after a swap, they hold a tick. */
+    private static final Duration SURELY_TICKED = Duration.ofSeconds(10);
+
     private record Awaited(long migration, long fingerprint, List<String> views) {}
 
     private final LeaderTerm term;
@@ -32,6 +41,25 @@ public final class FirstTick {
 
     public FirstTick(LeaderTerm term) {
         this.term = term;
+        Journal journal = term.state().journal();
+        if (journal.live().hasClock() && term.shape().featureLevel() == Format.FIRST_FEATURE_LEVEL) {
+            awaited = justSwapped(journal)
+                    .filter(report -> report.tables().stream()
+                                    .anyMatch(table -> table.name().equals(ClockTables.TICKS))
+                            && Plan.outlastsItsTime(report.tables(), report.hold()))
+                    .findAny()
+                    .map(report -> awaitedFor(report.id(), journal.live()));
+        }
+    }
+
+    /** The last coordinator may have been lost before it could tick for these. */
+    private Stream<MigrationReport> justSwapped(Journal journal) {
+        long since = term.ledger().publishedAtMillis() - SURELY_TICKED.toMillis();
+        return Stream.concat(
+                journal.swapping().map(current -> current.report(since)).stream(),
+                journal.history().entries().stream()
+                        .filter(ended -> ended.report().phase() == Phase.DONE && ended.atMillis() >= since)
+                        .map(MigrationHistory.Ended::report));
     }
 
     public void review() {
@@ -46,9 +74,10 @@ public final class FirstTick {
         if (!bringing.map(current -> current.migration().id()).equals(awaited.map(Awaited::migration))) {
             tickedAt = Optional.empty();
             awaited = bringing.filter(current -> term.shape().featureLevel() == Format.FIRST_FEATURE_LEVEL
-                            && current.plan()
-                                    .outlastsItsTime(current.migration().hold()))
-                    .map(FirstTick::awaitedFor);
+                            && Plan.outlastsItsTime(
+                                    current.plan().tables(), current.migration().hold()))
+                    .map(current ->
+                            awaitedFor(current.migration().id(), current.plan().next()));
         }
     }
 
@@ -90,10 +119,9 @@ public final class FirstTick {
         return names;
     }
 
-    private static Awaited awaitedFor(RunningMigration current) {
-        GraphVersion next = current.plan().next();
+    private static Awaited awaitedFor(long migration, GraphVersion next) {
         return new Awaited(
-                current.migration().id(),
+                migration,
                 WritePart.fingerprint(next.catalog().tables().get(ClockTables.TICKS)),
                 next.withReaders(List.of(ClockTables.LATEST)).stream()
                         .filter(view -> !ClockTables.has(view))
