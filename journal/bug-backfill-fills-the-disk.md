@@ -34,4 +34,12 @@ the migration has to spill to it. A spill leaves the last 32 MB to the log, so t
 
 **Cost.** A migration that would have ended within a disk's last 64 MB may be rolled back. Writers wait up to 10 s longer for the room that a rollback frees.
 
-**Still open.** The way back from a rebuild cannot be rolled back in turn, and is retried every 10 s until there is room.
+## The way back from a rebuild
+It cannot be rolled back in turn, and was retried every 10 s. Each try filled the disk, stopped writers and ended a generation.
+
+**Fix.** `WayBackRetries` waits until the fullest node has 64 MB more free than at the last try, or than it has had since. Otherwise the pause doubles, up to 11 minutes.
+While another migration has something to build, the pause stays at 10 s, as all builds share their epochs.
+
+**Tests.** `FullDiskTest.untilThenItDoesNotFillTheDiskAgain` and the case after it.
+
+**Cost.** If room is made on another node than the fullest, the views stay stopped until the pause is over. A new coordinator starts again at 10 s.

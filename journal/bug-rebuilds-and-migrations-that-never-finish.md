@@ -22,7 +22,7 @@ views. The cluster's own rebuild was judged like a new definition, and all views
 
 **Cost.** Level 2 gains one step, and one field of a queued migration; below it such a migration, or a hold in the way, is rolled back.
 A restart loses the migration's work and costs a replay. It may pass its limits, but keeps [`--full-refresh`](bug-restart-forgets-options.md). A hold cannot
-be read while it is built again. If heavy writes keep coming faster than it can be built, it does not end until they pause.
+be read while it is built again. For heavy writes that keep coming, see [their own entry](bug-heavy-writes-outpace-a-migration.md).
 Several groups that are set aside take a migration each.
 
 **A hold that edited nothing was still rolled back,** with "apply it again". `apply --hold` of the live graph, while a view is set aside, holds that view's rebuild.
@@ -46,14 +46,34 @@ was set aside. A migration that waited for room overlapped nothing, so later one
 
 **Cost.** A migration that makes way loses its work. An edit that overlaps a rebuild without replacing its views waits for it.
 
-**Still open.** The rebuild waits for a migration with a window, or that has stopped views. A new join can still be refused for a hot key.
-
 In one run of `mixture` after this fix no rebuild waited for 30 s, but an `apply` ended just after 240 s. It was queued for 72 s, lost 22 s by making way, and
 built for 144 s, within its bound. It shared nothing with the rebuild. After an edit of a join, though, the next plan of any view gave that join's stores other
 inputs, so all plans overlapped there until one had gone live. Now `Transition` rewires a store that serves no edited view only if that frees something
 (`UnrelatedPlansTest`). The cost is that such a store may keep a lookup that it could do without, until its view is next edited.
 `RandomQueueTest` mixes edits, holds, restarts and views that are set aside, and wants all of them to end.
 
-While heavy writes outpace a build, the migration does not end. Each of them can only be taken by another backfill, so its view can catch up only if writers
-are held back. Swapping it in unbuilt would replace a fresh view by one that cannot be read, and a rollback would abandon it. What is left to try is to let
-the build end at its snapshot, and go live as set aside at that point.
+## Two deadlocks in the queue
+**How they showed.** The first was found by reading, and the second beside it. In the simulation both left all migrations queued and a view set aside for good.
+- A restart waited for the cluster's rebuild of another view, that for a person's `apply` without edits, and that for the restart.
+- A restart waited for a hold without edits, which waited for all views to be back, one of which was left to the restart.
+
+**Cause.** A restart let any queued request without edits go first, whatever that was waiting for.
+
+**Fix.** It waits only for the cluster's own rebuild, and only while that waits for nothing that is queued. Such a rebuild no longer queues behind another.
+
+**Tests.** `SetAsideRebuildsTest.aRestartDoesNotWaitForAHoldThatEditsNothing` and the case after it.
+
+## A rebuild behind a window
+A migration with any `--window` kept an overlapping rebuild waiting, however much room the window had. Now `WindowSlack` estimates the rebuild, and the
+migration makes way if the rest of its window holds both bounds twice over. A restart also forgot its window, so later migrations left it no room. It now keeps what
+is left of that, if the new bound fits.
+
+**Tests.** `SetAsideRebuildsTest.norDoesOneWithAWindowKeepTheViewSetAside` and the two cases after it. `MigrationAudit` allows this only if the window holds the migration's bound twice.
+
+**Cost.** One estimate, and one field of `Restart` at level 2.
+
+**Still open.** With less room, making way would break the window, while the waiting view does say that it is catching up. A migration that has stopped views
+could make way only by setting those aside, unreadable. In both cases the wait ends with that migration.
+
+A new join can still be refused for a hot key. An estimate knows how many rows each store is written, but not which keys, so it cannot tell an idle hot key from a
+busy one. Taking it for idle would admit joins that the cluster cannot keep fresh. It needs a sample of the recent writes, which nodes do not keep.

@@ -95,7 +95,7 @@ final class Coordinator {
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
-        rebuilds = new SetAsideRebuilds(term, semantics, intake::apply);
+        rebuilds = new SetAsideRebuilds(term, semantics, admissions, intake::apply);
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);

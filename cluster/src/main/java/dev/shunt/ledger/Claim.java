@@ -49,13 +49,15 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
 
     /**
      * Why it should not overtake one that has queued before it. Edits of one definition keep their order. Otherwise one
-     * that builds nothing may always go first, as it is over at once. So may views that are set aside.
+     * that builds nothing may always go first, as it is over at once. So may views that are set aside, even before another request to
+     * build them, as that may wait for a restart which in turn waits for them.
      *
      * @param stalled whether the earlier one waits for a person to end a hold
      */
     Optional<String> queuesBehind(Claim earlier, boolean stalled) {
-        boolean readersWait = onlyBuildsAgain() && !earlier.onlyBuildsAgain();
-        return builds && !stalled && !readersWait ? conflictWith(earlier) : footprint.sameEditAs(earlier.footprint);
+        return builds && !stalled && !onlyBuildsAgain()
+                ? conflictWith(earlier)
+                : footprint.sameEditAs(earlier.footprint);
     }
 
     /**

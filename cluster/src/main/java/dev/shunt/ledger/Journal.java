@@ -289,7 +289,11 @@ public record Journal(
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
-                    step.reason(), committed, generation, migration.pacing().allowedRowsPerSecond());
+                    step.reason(),
+                    committed,
+                    generation,
+                    migration.pacing().allowedRowsPerSecond(),
+                    migration.windowEndsAtMillis());
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });

@@ -70,6 +70,10 @@ public record Migration(
                 options);
     }
 
+    public Optional<Long> windowEndsAtMillis() {
+        return windowMillis.map(window -> startedAtMillis + Math.min(window, Long.MAX_VALUE - startedAtMillis));
+    }
+
     public Claim claim() {
         return Claim.of(plan, footprint);
     }

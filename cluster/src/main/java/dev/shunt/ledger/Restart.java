@@ -11,8 +11,19 @@ import java.util.Optional;
  * @param after the end of the log then. It holds any write that was too much for the migration's stores
  * @param generation the first in which the shards have nothing of the earlier plan
  * @param allowedRowsPerSecond its share of the cluster, if it had one
+ * @param windowEndsAtMillis present if it had a window
  */
-public record Restart(String reason, CommitPoint after, long generation, Optional<Double> allowedRowsPerSecond) {
+public record Restart(
+        String reason,
+        CommitPoint after,
+        long generation,
+        Optional<Double> allowedRowsPerSecond,
+        Optional<Long> windowEndsAtMillis) {
+    /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
+    public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {
+        return windowEndsAtMillis.map(end -> end - nowMillis).filter(millis -> millis >= 1000 * upperSeconds);
+    }
+
     /** Any earlier, the new stores would meet that write as a change again, or the frontier would still call it built. */
     public boolean canBeginAt(Publication frontier) {
         return frontier.epoch().generation() >= generation && frontier.point().covers(after);

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a migration that meets a full disk, though it was expected to fit. */
 class FullDiskTest {
@@ -144,9 +144,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M6: the way back from a rebuild fills the disk again and again",
-            withExceptions = AssertionError.class)
     void untilThenItDoesNotFillTheDiskAgain() {
         AtomicInteger left = failARebuildBothWays();
         int before = left.get();
@@ -154,6 +151,23 @@ class FullDiskTest {
         rehearsal.world.runFor(ofSeconds(30));
 
         assertThat(before - left.get()).as("further tries").isLessThan(2);
+    }
+
+    @Test
+    void itIsTriedEverMoreSeldomButAtOnceWhenRoomIsMade() {
+        NodeId node = cluster.nodes().getLast();
+        AtomicInteger left = failARebuildBothWays();
+        int before = left.get();
+        rehearsal.world.runFor(ofMinutes(6));
+        assertThat(before - left.get()).as("further tries").isLessThan(5);
+        cluster.disk(node).setFull(true);
+        rehearsal.world.runFor(ofSeconds(5));
+
+        left.set(0);
+        cluster.disk(node).setFull(false);
+        rehearsal.world.runFor(ofSeconds(20));
+
+        assertThat(cluster.state().journal().running()).isEmpty();
     }
 
     private AtomicInteger failARebuildBothWays() {

@@ -64,6 +64,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileHeavyWritesOutpaceMigrations() {
+        storm(Math.ceilDiv(SEEDS, 15), RandomRun::withOutpacedMigrations);
+    }
+
+    @Test
     void everyPromiseHoldsAtTheFirstFeatureLevel() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::atFirstFeatureLevel);
     }

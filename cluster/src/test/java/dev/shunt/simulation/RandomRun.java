@@ -34,6 +34,7 @@ final class RandomRun {
     private boolean team;
     private Runnable afterSetUp = () -> {};
     private Runnable atEnd = () -> {};
+    private Duration extraTime = Duration.ZERO;
     private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
@@ -162,6 +163,24 @@ final class RandomRun {
         return world;
     }
 
+    /** All writes, or all loads, are too much for what migrations build, so that writers have to wait for those. */
+    static World withOutpacedMigrations(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        boolean loads = seed % 3 > 0;
+        var run = new RandomRun(
+                world, seed % 3 == 2 ? withTinyLoads(world, drawn) : drawn, seed % 2 == 0, seed % 7 == 0, loads);
+        run.team = seed % 5 == 0;
+        run.extraTime = ofSeconds(20);
+        Outpacing.begin(
+                run.cluster,
+                epoch -> !run.ending
+                        && epoch.writes().stream()
+                                .anyMatch(writes -> (loads ? writes.filedRows() : writes.rows()) > 0));
+        run.run();
+        return world;
+    }
+
     private void runWithHeavyWrites() {
         var heavy = new HeavyWrites(cluster);
         atEnd = heavy::end;
@@ -196,7 +215,7 @@ final class RandomRun {
             storm.banish(world.pick(cluster.nodes()));
             world.runFor(LONG_ABSENCE);
         }
-        world.runFor(ofSeconds(world.between(3, 20)));
+        world.runFor(ofSeconds(world.between(3, 20)).plus(extraTime));
         ending = true;
         atEnd.run();
         Calm.settle(cluster, CompletableFuture.allOf(work, storm.end()));

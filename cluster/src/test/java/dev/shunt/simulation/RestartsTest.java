@@ -30,7 +30,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heavy write ends no migration and no hold, and no hold keeps a view that is set aside from being built again. */
 class RestartsTest implements Observer {
@@ -172,7 +171,6 @@ class RestartsTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("K12: a migration begins again after every heavy write, and never ends while they outpace it")
     void aMigrationEndsThoughHeavyWritesGoOn() {
         start(Change.GREEN);
         cluster.traffic.stop();

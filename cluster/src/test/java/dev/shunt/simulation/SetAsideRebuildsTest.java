@@ -12,6 +12,9 @@ import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
@@ -81,9 +84,6 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A3: a view that is set aside waits for an overlapping migration that has a window",
-            withExceptions = AssertionError.class)
     void norDoesOneWithAWindowKeepTheViewSetAside() {
         var budget = new Budget(Optional.of(Long.MAX_VALUE / 2), Optional.empty(), Optional.empty(), Optional.empty());
         begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget.withShare(1e-7));
@@ -92,6 +92,54 @@ class SetAsideRebuildsTest {
         world.runFor(ofSeconds(25));
 
         assertThat(status().setAside()).as("what is still set aside").isEmpty();
+    }
+
+    @Test
+    void itKeepsWhatIsLeftOfItsWindow() {
+        Migration first = beginWithAWindowOf(10);
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(25));
+
+        Migration second = rehearsal.migration();
+        assertThat(second.id()).isEqualTo(first.id());
+        assertThat(second.startedAtMillis()).isGreaterThan(first.startedAtMillis());
+        assertThat(second.windowEndsAtMillis()).isPresent().isEqualTo(first.windowEndsAtMillis());
+    }
+
+    @Test
+    void butOneWhoseWindowHasNoRoomForThatGoesOn() {
+        Migration first = beginWithAWindowOf(1.5);
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(25));
+
+        assertThat(journal().running(first.id()).map(RunningMigration::migration))
+                .contains(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A3: a view that is set aside waits for an overlapping migration that has stopped views",
+            withExceptions = AssertionError.class)
+    void oneThatHasStoppedViewsKeepsNoOtherSetAside() {
+        var options = new PlanOptions(false, true, true, Optional.of(TINY_SHARE));
+        var _ = cluster.operator.begin(Change.REBUILD.target().toggle(Feature.WEIGHTS), options);
+        world.runUntil("its freeze", Calm.PATIENCE, () -> journal().freeze().isPresent());
+
+        setAside("spread");
+        world.runFor(ofSeconds(25));
+
+        assertThat(status().setAside()).as("what is still set aside").isEmpty();
+    }
+
+    private Migration beginWithAWindowOf(double timesItsBound) {
+        Definition target = Definition.PLAIN.toggle(Feature.WEIGHTS);
+        rehearsal.await(cluster.operator.cancel(begin(target, TINY_SHARE)));
+        long millis =
+                (long) (1000 * timesItsBound * rehearsal.migration().estimate().upperSeconds());
+        begin(target, new Budget(Optional.of(millis), Optional.empty(), Optional.empty(), TINY_SHARE.cpuShare()));
+        return rehearsal.migration();
     }
 
     @Test
@@ -119,6 +167,52 @@ class SetAsideRebuildsTest {
                 .satisfies(group -> assertThat(group.views()).contains("by_customer"));
     }
 
+    /** The hold waits for all views to be back, and one of them is left to the migration. */
+    @Test
+    void aRestartDoesNotWaitForAHoldThatEditsNothing() {
+        long edit = begin(Change.GREEN.target().toggle(Feature.WEIGHTS), TINY_SHARE);
+        setAside("spread");
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        long hold = rehearsal
+                .await(cluster.operator.applyUnchanged(options))
+                .migration()
+                .orElseThrow()
+                .id();
+        beginAgain(edit);
+        world.runUntil("the hold", Calm.PATIENCE, () -> journal().running(hold).isPresent());
+        beginAgain(hold);
+        setAside("by_customer");
+
+        world.runFor(ofSeconds(60));
+
+        assertThat(status().setAside()).isEmpty();
+        assertThat(ended(edit).phase()).isEqualTo(Phase.DONE);
+    }
+
+    /** The apply waits for the restart, and that for the cluster's rebuild, which must not wait for the apply in turn. */
+    @Test
+    void norDoesTheClustersRebuildWaitForAnApplyThatIsQueuedBehindARestart() {
+        long edit = begin(Change.ROLL_UP.target().toggle(Feature.WEIGHTS), TINY_SHARE);
+        setAside("by_customer", SetAside.Cause.TOO_LARGE);
+        beginAgain(edit);
+        setAside("spread", SetAside.Cause.TOO_LARGE);
+        long apply = rehearsal
+                .await(cluster.operator.applyUnchanged())
+                .migration()
+                .orElseThrow()
+                .id();
+        setAside("by_customer");
+        world.runUntil("the cluster's rebuild", Calm.PATIENCE, () -> journal().lastMigration() > apply);
+        if (journal().running(edit).isPresent()) {
+            beginAgain(edit);
+        }
+
+        world.runFor(ofSeconds(60));
+
+        assertThat(status().setAside()).allMatch(StatusApi.StaleViews::failed);
+        assertThat(journal().queue().find(edit)).isEmpty();
+    }
+
     @Test
     void aMigrationThatAWriteHasTakenPastItsLimitOnDiskGoesOn() {
         assertThat(ended(beginAgainWithMoreRows(1e9, false)).phase()).isEqualTo(Phase.DONE);
@@ -140,12 +234,20 @@ class SetAsideRebuildsTest {
         var budget = new Budget(Optional.empty(), Optional.of(5L << 20), Optional.empty(), Optional.empty());
         long id = begin(Change.GREEN.target(), budget);
         rehearsal.enlargeSamples(_ -> true, times);
-        cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(id, "it changes too many of its rows", 0)));
+        beginAgain(id);
         if (viewIsSetAside) {
             setAside("by_customer");
         }
         world.runFor(ofSeconds(30));
         return id;
+    }
+
+    private void beginAgain(long id) {
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(id, "it changes too many of its rows", 0)));
+    }
+
+    private Journal journal() {
+        return cluster.state().journal();
     }
 
     private long begin(Definition target, Budget budget) {
@@ -170,14 +272,18 @@ class SetAsideRebuildsTest {
     }
 
     private void setAside(String view) {
+        setAside(view, SetAside.Cause.HEAVY_WRITE);
+    }
+
+    private void setAside(String view, SetAside.Cause cause) {
         List<StoreId> stores = catalog().relations().get(view).stores().toList();
-        cluster.log.replay(new Entry(
-                cluster.log.term(), new Step.SetAsideStores(stores, SetAside.Cause.HEAVY_WRITE, "of a write", 0)));
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.SetAsideStores(stores, cause, "of a write", 0)));
         world.runUntil(
                 "it set aside",
                 Calm.PATIENCE,
                 () -> cluster.log.witness().setAside().all().stream()
-                        .anyMatch(group -> group.stores().containsAll(stores)));
+                        .anyMatch(group ->
+                                group.cause() == cause && group.stores().containsAll(stores)));
     }
 
     private Catalog catalog() {

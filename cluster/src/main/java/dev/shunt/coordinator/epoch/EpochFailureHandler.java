@@ -18,6 +18,7 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.EpochFailure;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -61,7 +62,8 @@ final class EpochFailureHandler {
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
     /** {@code pieceRows} is how many rows each shard could apply for migrations. A slice has part of a transaction that is too large for one epoch. */
-    private record Epoch(CommitPoint from, CommitPoint to, long rowsWritten, long pieceRows, boolean isSlice) {
+    private record Epoch(
+            CommitPoint from, CommitPoint to, List<Portion> writes, long rowsWritten, long pieceRows, boolean isSlice) {
         long transactions() {
             return to.position() - from.position();
         }
@@ -69,6 +71,7 @@ final class EpochFailureHandler {
 
     private final LeaderTerm term;
     private final FullDisks fullDisks;
+    private final DeferredWrites deferred;
     private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
     private final Splits splits = new Splits();
@@ -84,7 +87,8 @@ final class EpochFailureHandler {
 
     private boolean endingStall;
 
-    EpochFailureHandler(LeaderTerm term, FullDisks fullDisks) {
+    EpochFailureHandler(LeaderTerm term, FullDisks fullDisks, DeferredWrites deferred) {
+        this.deferred = deferred;
         this.term = term;
         this.fullDisks = fullDisks;
     }
@@ -95,7 +99,12 @@ final class EpochFailureHandler {
 
     void epochStarted(CommitPoint from, Stretch writes, long pieceRows) {
         running = Optional.of(new Epoch(
-                from, writes.end(), writes.rows(), pieceRows, withinTransaction || !writes.endsTransaction()));
+                from,
+                writes.end(),
+                writes.portions(),
+                writes.rows(),
+                pieceRows,
+                withinTransaction || !writes.endsTransaction()));
         withinTransaction = !writes.endsTransaction();
     }
 
@@ -163,6 +172,9 @@ final class EpochFailureHandler {
         String reason =
                 "a write just before commit point %d changes too many of its rows at once, or takes too long or too much memory"
                         .formatted(epoch.to.position());
+        buildingOn(stores).stream()
+                .filter(current -> giveWay(current, stores, SetAside.Cause.HEAVY_WRITE, reason) instanceof Step.Requeue)
+                .forEach(current -> deferred.overwhelmed(current.migration(), stores, epoch.writes));
         return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
     }
 

@@ -47,6 +47,7 @@ final class FullDisks {
 
     private final LeaderTerm term;
     private final Roster roster;
+    private final WayBackRetries waysBack;
     private final Map<Long, Failure> failures = new HashMap<>();
     private Duration pausedUntil;
     private Optional<Duration> nearlyFullSince = Optional.empty();
@@ -55,11 +56,14 @@ final class FullDisks {
     FullDisks(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
+        waysBack = new WayBackRetries(term, PAUSE, NEARLY_FULL_BYTES);
         pausedUntil = term.loop().now();
     }
 
     boolean pausesBuilds() {
-        return nearlyFullSince.isPresent() || isInPause();
+        return nearlyFullSince.isPresent()
+                || isInPause()
+                || (waysBack.areAwaitingRoom() && unfinished().isEmpty());
     }
 
     private boolean isInPause() {
@@ -72,6 +76,7 @@ final class FullDisks {
         if (lackedRoom && !isInPause() && !term.state().journal().filling().isEmpty()) {
             pausedUntil = term.loop().now().plus(PAUSE);
             unfinished().forEach(this::noteFailure);
+            waysBack.failed();
         }
     }
 
@@ -92,6 +97,7 @@ final class FullDisks {
             return;
         }
         NodeId node = fullest.get();
+        waysBack.review(freeBytes(node), isInPause());
         nearlyFullSince = unfinished().stream().anyMatch(current -> nearlyFills(current, node))
                 ? nearlyFullSince.or(() -> Optional.of(term.loop().now()))
                 : Optional.empty();

@@ -41,6 +41,7 @@ public final class Generations {
     private final EpochFailureHandler failures;
     private final FailingDisks disks;
     private final FullDisks fullDisks;
+    private final DeferredWrites deferred;
     private Optional<EpochDriver> running = Optional.empty();
     private final LostRows.Marks scanMarks = new LostRows.Marks();
 
@@ -54,7 +55,8 @@ public final class Generations {
         this.pace = pace;
         disks = new FailingDisks(term, roster);
         fullDisks = new FullDisks(term, roster);
-        failures = new EpochFailureHandler(term, fullDisks);
+        deferred = new DeferredWrites(term);
+        failures = new EpochFailureHandler(term, fullDisks, deferred);
     }
 
     /** Whether the published state is that of the running generation, so that reads will find it. */
@@ -111,6 +113,7 @@ public final class Generations {
         failures.watchForDeaths(roster.reports());
         failures.watchForStall(roster.reports());
         fullDisks.review();
+        deferred.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
         running.filter(EpochDriver::isAtCheckpoint).ifPresent(this::reviewBalance);
@@ -125,6 +128,10 @@ public final class Generations {
                     .filter(semantics::admits)
                     .ifPresent(this::start);
         }
+    }
+
+    public DeferredWrites deferredWrites() {
+        return deferred;
     }
 
     /** Whether more writes would make a failover take too long. */

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
@@ -74,11 +75,15 @@ final class Restarts {
                 && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
     }
 
+    /** Only the cluster's own, and only if that waits for nothing but running migrations. Any other could be waiting for this one, however indirectly. */
     private boolean isInTheWayOfARebuild(QueuedMigration entry) {
-        return term.state().journal().queue().entries().stream()
+        Journal journal = term.state().journal();
+        return journal.queue().entries().stream()
+                .filter(other -> SetAsideRebuilds.isOwn(other.submission())
+                        && journal.blockersOf(other.id(), other.claim()).stream()
+                                .allMatch(blocker -> blocker.phase() != Phase.QUEUED))
                 .map(QueuedMigration::claim)
-                .anyMatch(other -> other.onlyBuildsAgain()
-                        && !other.changesSameViewsAs(entry.claim())
+                .anyMatch(other -> !other.changesSameViewsAs(entry.claim())
                         && other.footprint()
                                 .overlapWith(entry.claim().footprint())
                                 .isPresent());

@@ -53,6 +53,7 @@ public final class SetAsideRebuilds {
 
     private final LeaderTerm term;
     private final SemanticsKeeper semantics;
+    private final WindowSlack slack;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
     /** Each makes way only once, or frequent heavy writes would keep it from ending. */
     private final Set<Long> madeWay = new HashSet<>();
@@ -70,7 +71,11 @@ public final class SetAsideRebuilds {
     private CommitPoint noticedAt = CommitPoint.START;
 
     public SetAsideRebuilds(
-            LeaderTerm term, SemanticsKeeper semantics, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+            LeaderTerm term,
+            SemanticsKeeper semantics,
+            Admissions admissions,
+            Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+        slack = new WindowSlack(term, admissions);
         this.semantics = semantics;
         this.term = term;
         this.apply = apply;
@@ -147,16 +152,16 @@ public final class SetAsideRebuilds {
                 .findFirst();
     }
 
-    /** One that has stopped views, or has a window to keep, is promised as much as the views that are set aside. */
+    /** One that has stopped views, or would pass its window, is promised as much as the views that are set aside. */
     private boolean canWait(RunningMigration running, QueuedMigration own) {
         Migration migration = running.migration();
         return term.loop().wallMillis() - own.submission().atMillis() >= PATIENCE.toMillis()
                 && running.canBeReplanned()
                 && running.canBeRequeued()
-                && migration.windowMillis().isEmpty()
                 && !migration.claim().changesSameViewsAs(own.claim())
                 && !madeWay.contains(migration.id())
-                && term.tooNew(new Step.Requeue(migration.id(), "", 0)).isEmpty();
+                && term.tooNew(new Step.Requeue(migration.id(), "", 0)).isEmpty()
+                && slack.allows(migration, own);
     }
 
     /** Live views are promised to be fresh, and a hold may last for weeks. */

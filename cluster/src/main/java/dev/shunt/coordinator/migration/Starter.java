@@ -6,6 +6,7 @@ import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.log.ReplicatedLog;
@@ -95,7 +96,12 @@ public final class Starter {
                 forecast.diskToReserve(Admissions.budgetOf(request)),
                 Admissions.budgetOf(request)
                         .windowMillis()
-                        .map(window -> window - (long) (1000 * forecast.secondsBack())),
+                        .map(window -> window - (long) (1000 * forecast.secondsBack()))
+                        .or(() -> journal.queue()
+                                .find(id)
+                                .flatMap(QueuedMigration::restart)
+                                .flatMap(restart -> restart.windowLeft(
+                                        nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
                 Optional.of(request.options()).filter(_ -> term.shape().featureLevel() >= LEVEL_WITH_OPTIONS));
         return new Step.BeginMigration(migration, journal.firstFreeNumber());

@@ -147,7 +147,7 @@ public final class WriteIntake {
 
     public void review() {
         send();
-        if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
+        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         turnAwayOverdue();
@@ -219,7 +219,7 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (isHeldBackByLargeLoad(next.part)) {
+            if (isHeldBackByLargeLoad(next.part) || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -252,6 +252,13 @@ public final class WriteIntake {
             }
         }
         return batch;
+    }
+
+    /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
+    private boolean isDeferred(Waiting waiting) {
+        return !waiting.admitted
+                && waiting.part.load().map(this::isNewAndUnreserved).orElse(true)
+                && generations.deferredWrites().defers(waiting.part);
     }
 
     private boolean isHeldBackByLargeLoad(WritePart part) {
@@ -330,6 +337,7 @@ public final class WriteIntake {
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
         parts.forEach(part -> part.load().ifPresent(pace.loads()::expect));
+        parts.forEach(generations.deferredWrites()::taken);
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();
         entriesInFlight++;

@@ -340,9 +340,12 @@ public final class MigrationAudit implements Observer {
     private boolean mayMakeWay(Step.Requeue step, Commit commit) {
         Journal journal = commit.before().journal();
         Migration migration = journal.running(step.migration()).orElseThrow().migration();
+        // It starts from nothing, so the rest of its window must hold all of its bound again, and with room to spare.
+        boolean keepsItsWindow = migration.windowMillis().stream()
+                .allMatch(window -> window - (step.atMillis() - migration.startedAtMillis())
+                        > 2 * 1000 * migration.estimate().upperSeconds());
         boolean canWait = migration.hold()
-                || (migration.windowMillis().isEmpty()
-                        && migration.plan().rebuild().isEmpty());
+                || (keepsItsWindow && migration.plan().rebuild().isEmpty());
         return canWait
                 && journal.queue().entries().stream()
                         .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX))

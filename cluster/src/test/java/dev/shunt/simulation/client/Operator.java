@@ -108,8 +108,11 @@ public final class Operator {
 
     /** Edits nothing, and so at most builds views again that are set aside. */
     public CompletableFuture<ApplyReply> applyUnchanged() {
-        var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, false, Optional.empty()))
-                .with(Edits.tracked(List.of()));
+        return applyUnchanged(new PlanOptions(false, false, false, Optional.empty()));
+    }
+
+    public CompletableFuture<ApplyReply> applyUnchanged(PlanOptions options) {
+        var plan = new PlanRequest(Definition.PLAIN.sources(), options).with(Edits.tracked(List.of()));
         return apply(ApplyRequest.of(plan, audit.requestingNothing(), "colleague"));
     }
 

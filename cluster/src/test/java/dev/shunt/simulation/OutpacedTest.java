@@ -1,0 +1,231 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Step;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Every two seconds comes a load that is too much for what a migration builds, and that takes it far longer. */
+class OutpacedTest implements Observer {
+    private static final Duration A_MOMENT = ofSeconds(4);
+
+    private final Rehearsal rehearsal = new Rehearsal(
+            1,
+            Setup.steady()
+                    .withOrders(600)
+                    .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000))
+                    .with(new Limits(100_000, 2_000, 1)),
+            Definition.PLAIN);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+    private final World world = rehearsal.world;
+    private final List<Duration> ordinaryWaits = new ArrayList<>();
+    private final List<Duration> heavyWaits = new ArrayList<>();
+    private Client.Reading basis;
+    private long migration;
+    private int restarts;
+    private boolean over;
+
+    @BeforeEach
+    void stopOtherTraffic() {
+        cluster.traffic.stop();
+        world.runFor(ofSeconds(5));
+        world.watch(this);
+        Outpacing.begin(cluster, epoch -> epoch.writes().stream().anyMatch(writes -> writes.filedRows() > 0));
+        basis = rehearsal.await(client().read(false, Duration.ZERO, _ -> false));
+    }
+
+    @Test
+    void theLoadsWaitUntilItHasEndedAndSmallWritesOfTheSameTableGoOn() {
+        keepWriting("orders", 20);
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).isPresent();
+        assertThat(restarts).isEqualTo(2);
+        assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
+        settle();
+        assertThat(Collections.max(heavyWaits)).isGreaterThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void soDoTheWritesOfAnotherTableIfTheHeavyOnesAreSmallToo() {
+        keepWriting("customers", 1);
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).isPresent();
+        assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
+        settle();
+    }
+
+    @Test
+    void theNextCoordinatorFindsOutAgainWhichMustWait() {
+        keepWriting("orders", 20);
+        begin(false);
+        world.runUntil("two restarts", Calm.PATIENCE, () -> restarts == 2);
+        world.runFor(ofSeconds(5));
+
+        cluster.pause(cluster.log.leader().orElseThrow());
+        world.after(ofSeconds(8), () -> cluster.nodes().forEach(cluster::revive));
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).isPresent();
+        settle();
+    }
+
+    @Test
+    void nobodyWaitsForOneThatIsCancelled() {
+        keepWriting("orders", 20);
+        begin(false);
+        world.runUntil("two restarts", Calm.PATIENCE, () -> restarts == 2);
+        world.runFor(ofSeconds(5));
+        int before = heavyWaits.size();
+
+        assertThat(rehearsal.await(cluster.operator.cancel(migration)).phase()).isEqualTo(Phase.ROLLED_BACK);
+        world.runFor(ofSeconds(2));
+
+        assertThat(heavyWaits).hasSizeGreaterThan(before);
+    }
+
+    @Test
+    void norForAHold() {
+        keepWriting("orders", 20);
+        begin(true);
+
+        world.runFor(ofSeconds(30));
+
+        assertThat(restarts).isGreaterThan(2);
+        assertThat(Collections.max(heavyWaits)).isLessThan(A_MOMENT);
+    }
+
+    @Test
+    void ingestThatLooksLikeTheHeavyWritesNeverStopsForTenSeconds() {
+        keepWriting("orders", 1);
+        begin(false);
+
+        world.runFor(ofSeconds(40));
+        over = true;
+        world.runFor(Rehearsal.FRESHNESS);
+
+        assertThat(Collections.max(ordinaryWaits)).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
+    }
+
+    /** As a source does, it sends nothing more while one transaction waits. */
+    @Test
+    void norDoesOneWriterOfBothKinds() {
+        repeat(() -> world.chance(0.05) ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
+        begin(false);
+
+        world.runFor(ofSeconds(40));
+        over = true;
+        world.runFor(Rehearsal.FRESHNESS);
+
+        assertThat(Collections.max(ordinaryWaits)).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K12: a long migration never ends while heavy writes outpace it that look like the rest of the ingest",
+            withExceptions = AssertionError.class)
+    void itEndsBesideSuchIngestToo() {
+        keepWriting("orders", 1);
+        begin(false);
+
+        world.runFor(ofMinutes(1));
+
+        assertThat(journal().history().find(migration)).as("its end").isPresent();
+    }
+
+    @Override
+    public void committed(Commit commit) {
+        if (commit.verdict().applied() && commit.entry().step() instanceof Step.Requeue) {
+            restarts++;
+        }
+    }
+
+    private void begin(boolean hold) {
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(hold);
+        migration = journal().lastMigration() + 1;
+        rehearsal.await(cluster.operator.begin(Change.GREEN.target(), options));
+    }
+
+    private void runUntilItEnds() {
+        Duration deadline = world.now().plusMinutes(2);
+        while (journal().history().find(migration).isEmpty() && world.now().compareTo(deadline) < 0) {
+            world.runFor(ofSeconds(1));
+        }
+    }
+
+    private void settle() {
+        over = true;
+        assertThat(journal().history().find(migration).orElseThrow().report().phase())
+                .isEqualTo(Phase.DONE);
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
+    private void keepWriting(String ordinaryTable, int heavyRows) {
+        repeat(() -> ordinary(ordinaryTable), ofMillis(200), ordinaryWaits);
+        repeat(() -> heavy(heavyRows), ofSeconds(2), heavyWaits);
+    }
+
+    private void repeat(Supplier<CompletableFuture<?>> write, Duration pause, List<Duration> waits) {
+        client().gateway().loop().schedule(pause, () -> {
+            Duration sent = world.now();
+            if (!over) {
+                var _ = write.get().thenRun(() -> {
+                    waits.add(world.now().minus(sent));
+                    repeat(write, pause, waits);
+                });
+            }
+        });
+    }
+
+    private CompletableFuture<?> ordinary(String table) {
+        Put put = table.equals("orders") ? order(1) : new Put(table, 1, List.of(world.between(1, 3)), 1);
+        return client().write(basis, List.of(put));
+    }
+
+    private CompletableFuture<?> heavy(int rows) {
+        return client().load(
+                        basis,
+                        IntStream.range(2, 2 + rows).mapToObj(this::order).toList());
+    }
+
+    private Put order(int id) {
+        return new Put("orders", id, List.of(1, world.between(10, 99), 2), 1);
+    }
+
+    private Client client() {
+        return cluster.member(cluster.nodes().getLast()).client();
+    }
+
+    private Journal journal() {
+        return cluster.state().journal();
+    }
+}
