@@ -34,6 +34,10 @@ A ranking could at first pause only where a batch happened to end with a partiti
 begins within a partition now ends with it (`ResumedScanTest`). Within a partition it pauses at a bookmark, which is an entry's key
 with its rank, and a scan of `FedValues` pauses at a group or an entry of its overflow. `ResumeTest` shows `history` as an expected failure.
 
+**Tried for `history`, and undone.** Each publication carried the scans' positions, and a new coordinator began from the last. In that test it then counted 4 of 166 rows.
+Scans run between epochs, and without writes there is an epoch only at the end of a range, whose publication dies with the coordinator. And what the coordinator's
+own shards have read since they last reported is known to nobody else. An exact count would need an entry in the log before each batch is read.
+
 **A resumed backfill seemed to redo rows that it had never read.** The check of the promises saw `rows_redone` rise with no fault, by 88,940 rows
 after a step had finished (P6, P41). Progress was compared by fill, but a fill has several backfills, which share a pass at first, resume with one each,
 and end at different times. `LostRows` now goes by each backfill's own position, which a checkpoint records (`FillProgress.rowsReachedByScan`, level 2).
