@@ -12,6 +12,7 @@ the write. If the next one always came before the build had ended, it began agai
 - If none does, and the build is estimated at 10 s or less, all writers of those tables wait.
 - Ingest must not stop, and a writer that waits sends nothing else either. Waiting draws on 7 s of credit, which half the earlier rate of other writes keeps full.
   When it runs out all are let in, and 1, 2, 4 and up to 64 restarts pass before anybody waits again.
+- If over three tries no more writes of that size have passed than have ended a try, they are not ordinary ingest, however few others there are. They wait without that limit.
 
 What waits is not committed, so no answer depends on any of this. Nothing is logged: a new coordinator learns it from two more restarts.
 
@@ -20,10 +21,10 @@ snapshot takes back writes that readers of the old view have seen. Rolling back 
 
 **Tests.** `RestartsTest.aMigrationEndsThoughHeavyWritesGoOn`, `OutpacedTest`, and a storm in `RandomFaultsTest`.
 
-**Cost.** The heavy writer, and others like it, wait for the whole build, and get `40001` every two minutes. All writers of a table may wait for 7 s.
+**Cost.** The heavy writer, and others like it, wait for the whole build, and get `40001` every two minutes. If it is the only writer, nothing is acknowledged for that long. All writers of a table may wait for 7 s.
 The new view is still set aside by the next such write once it is live. No format changes.
 
-**Still open.** If the heavy writes look like the rest of the ingest, or come from the same writer, or there is no other, a long build can end only if ingest stops for as long.
+**Still open.** If the heavy writes look like the rest of the ingest, or come from the same writer, a long build can end only if ingest stops for as long.
 That is the worse of the two, so it goes on beginning again (`OutpacedTest.itEndsBesideSuchIngestToo`). Nobody waits for a hold, which may last for weeks, nor for the
 cluster's own rebuild, whose views say that they are catching up. A load that has reserved its place, and a transaction with the heavy rows beyond its first 512 kB, are not held back.
 The work that a restart loses cannot be foreseen, so it can still take a migration past its window.

@@ -10,6 +10,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
@@ -81,6 +82,19 @@ class OutpacedTest implements Observer {
         assertThat(journal().history().find(migration)).isPresent();
         assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
         settle();
+    }
+
+    @Test
+    void itEndsTooIfThereAreNoOtherWrites() {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        repeat(() -> heavy(1), ofSeconds(2), heavyWaits);
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).isPresent();
+        settle();
+        assertThat(Collections.max(heavyWaits)).isGreaterThan(Rehearsal.FRESHNESS);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
@@ -10,9 +11,7 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * to wait until the migration has ended. It is known by its table and its size. If much of the ingest looks the same, then all
  * writers of those tables wait, but only for a build that is short.
  *
- * <p>Ingest must not stop for a migration. So whoever waits is let in once the other writes have fallen to under half for a while.
- * What waits has not been committed, so nothing depends on any of this but the migration's end, and a new coordinator learns it anew.
+ * <p>Ingest must not stop for a migration. So whoever waits is let in once the other writes have fallen to under half for a while,
+ * unless most of what waits has been seen to be heavy. What waits has not been committed, so nothing depends on any of this but
+ * the migration's end, and a new coordinator learns it anew.
  */
 public final class DeferredWrites {
     private static final Logger LOG = LoggerFactory.getLogger(DeferredWrites.class);
@@ -43,8 +44,6 @@ public final class DeferredWrites {
     /** A write that is told to come again is back within this. */
     private static final Duration LONGEST_ABSENCE = Duration.ofSeconds(2);
 
-    private static final int REMEMBERED = 1_000;
-    private static final int RARE_IS_ONE_IN = 5;
     private static final int MOST_DOUBLINGS = 6;
 
     private final LeaderTerm term;
@@ -53,7 +52,7 @@ public final class DeferredWrites {
     private final Set<Long> restarted = new HashSet<>();
 
     private final Set<Long> awaited = new HashSet<>();
-    private final Deque<WriteSize> recent = new ArrayDeque<>();
+    private WriteSample sample = new WriteSample();
 
     /** Of those that have been asked about and not taken, as that happens again with every other write. */
     private final Map<WritePart.Id, WriteSize> sizes = new HashMap<>();
@@ -70,6 +69,7 @@ public final class DeferredWrites {
 
     private Duration until = Duration.ZERO;
     private Optional<Duration> lastDeferredAt = Optional.empty();
+    private boolean needsOthersToGoOn;
     private int givenUp;
     private long restartsToSitOut;
 
@@ -78,44 +78,56 @@ public final class DeferredWrites {
     }
 
     /** Call it before the migration is put back in the queue, so that it begins after all that has not been deferred. */
-    void overwhelmed(Migration migration, List<StoreId> stores, List<Portion> writes) {
+    void overwhelmed(Migration migration, List<StoreId> stores, CommitPoint from, List<Portion> writes) {
         // A hold may last for weeks, and one heavy write alone is no reason for anybody to wait.
         if (migration.hold()) {
             return;
         }
-        if (!restarted.add(migration.id()) && restartsToSitOut-- <= 0) {
-            defer(migration, tablesAbove(stores), writes);
+        if (!restarted.add(migration.id())) {
+            sample.tryEnded(migration.startedAtMillis(), from);
+            choose(migration, tablesAbove(stores), writes);
         }
         taken = 0;
         countedFrom = term.loop().now();
     }
 
-    private void defer(Migration migration, List<StoreId> tables, List<Portion> writes) {
+    private void choose(Migration migration, List<StoreId> tables, List<Portion> writes) {
+        List<WriteSize> suspects = WriteSize.halfOfTheLargest(writes, tables);
+        // Ordinary writes of another table would seem heavy too, if the heavy ones left them no time to pass.
+        boolean isCertain = suspects.size() == 1 || writes.size() == 1;
+        WriteSize heavy = isCertain ? widened(suspects, sample::isMostlyHeavy) : threshold;
+        WriteSize rare = widened(suspects, sample::isRare);
+        boolean sitsOut = restartsToSitOut-- > 0;
+        if (!sitsOut && !rare.equals(threshold)) {
+            defer(migration, rare, true);
+        } else if (!heavy.equals(threshold) && rare.equals(threshold)) {
+            defer(migration, heavy, false);
+        } else if (!sitsOut && migration.estimate().seconds() <= SECONDS_OF_A_SHORT_BUILD && !tables.isEmpty()) {
+            defer(migration, threshold.or(WriteSize.oneRowOfEach(tables)), true);
+        } else if (!awaited.isEmpty()) {
+            awaited.add(migration.id());
+        }
+    }
+
+    private WriteSize widened(List<WriteSize> suspects, Predicate<WriteSize> allowed) {
         WriteSize wider = threshold;
-        for (WriteSize suspect : WriteSize.halfOfTheLargest(writes, tables)) {
-            wider = isRare(wider.or(suspect)) ? wider.or(suspect) : wider;
+        for (WriteSize suspect : suspects) {
+            wider = allowed.test(wider.or(suspect)) ? wider.or(suspect) : wider;
         }
-        if (wider.equals(threshold) && migration.estimate().seconds() <= SECONDS_OF_A_SHORT_BUILD) {
-            wider = threshold.or(WriteSize.oneRowOfEach(tables));
-        }
-        if (wider.equals(WriteSize.NONE)) {
-            return;
-        }
+        return wider;
+    }
+
+    private void defer(Migration migration, WriteSize least, boolean whileOthersGoOn) {
         if (awaited.isEmpty()) {
             earnedByAWrite = term.loop().since(countedFrom).multipliedBy(2).dividedBy(Math.max(1, taken));
         }
-        threshold = wider;
+        threshold = least;
+        needsOthersToGoOn = whileOthersGoOn;
         awaited.add(migration.id());
         LOG.warn(
                 "until migration {} has ended, transactions wait that write at least so many rows of a table: {}",
                 migration.id(),
                 threshold.rows());
-    }
-
-    private boolean isRare(WriteSize size) {
-        return RARE_IS_ONE_IN
-                        * recent.stream().filter(write -> write.reaches(size)).count()
-                < recent.size();
     }
 
     private List<StoreId> tablesAbove(List<StoreId> stores) {
@@ -148,7 +160,7 @@ public final class DeferredWrites {
             until = now.plus(LONGEST_STOP);
         }
         lastDeferredAt = Optional.of(now);
-        if (now.compareTo(until) > 0) {
+        if (needsOthersToGoOn && now.compareTo(until) > 0) {
             LOG.warn("writes no longer wait for the migrations {}, as too few others go on", awaited);
             restartsToSitOut = 1L << Math.min(givenUp++, MOST_DOUBLINGS);
             stopDeferring();
@@ -168,10 +180,7 @@ public final class DeferredWrites {
         taken++;
         until = Collections.min(
                 List.of(until.plus(earnedByAWrite), term.loop().now().plus(LONGEST_STOP)));
-        recent.addLast(size);
-        if (recent.size() > REMEMBERED) {
-            recent.removeFirst();
-        }
+        sample.add(size, term.loop().wallMillis(), term.ledger().committed());
     }
 
     void review() {
@@ -188,7 +197,7 @@ public final class DeferredWrites {
             stopDeferring();
         }
         if (restarted.isEmpty()) {
-            recent.clear();
+            sample = new WriteSample();
             givenUp = 0;
             restartsToSitOut = 0;
         }

@@ -174,7 +174,7 @@ final class EpochFailureHandler {
                         .formatted(epoch.to.position());
         buildingOn(stores).stream()
                 .filter(current -> giveWay(current, stores, SetAside.Cause.HEAVY_WRITE, reason) instanceof Step.Requeue)
-                .forEach(current -> deferred.overwhelmed(current.migration(), stores, epoch.writes));
+                .forEach(current -> deferred.overwhelmed(current.migration(), stores, epoch.from, epoch.writes));
         return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
     }
 
