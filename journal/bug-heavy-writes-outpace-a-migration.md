@@ -13,6 +13,7 @@ the write. If the next one always came before the build had ended, it began agai
 - Ingest must not stop, and a writer that waits sends nothing else either. Waiting draws on 7 s of credit, which half the earlier rate of other writes keeps full.
   When it runs out all are let in, and 1, 2, 4 and up to 64 restarts pass before anybody waits again.
 - If over three tries no more writes of that size have passed than have ended a try, they are not ordinary ingest, however few others there are. They wait without that limit.
+  Only those since the last backfill was attached count: on a real node each try let several pass before its index had the partners, and so it never ended.
 
 What waits is not committed, so no answer depends on any of this. Nothing is logged: a new coordinator learns it from two more restarts.
 

@@ -70,6 +70,14 @@ public record Migration(
                 options);
     }
 
+    /** One that begins again is estimated at full pace, though it keeps its share of the cluster. */
+    public double secondsAtItsPace(int shards) {
+        double rows = (double) estimate.rowsRead() / shards;
+        return Math.max(
+                estimate.seconds(),
+                pacing.allowedRowsPerSecond().map(rate -> rows / rate).orElse(0.0));
+    }
+
     public Optional<Long> windowEndsAtMillis() {
         return windowMillis.map(window -> startedAtMillis + Math.min(window, Long.MAX_VALUE - startedAtMillis));
     }

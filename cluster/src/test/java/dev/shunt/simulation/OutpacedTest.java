@@ -27,6 +27,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every two seconds comes a load that is too much for what a migration builds, and that takes it far longer. */
@@ -48,13 +50,19 @@ class OutpacedTest implements Observer {
     private long migration;
     private int restarts;
     private boolean over;
+    private boolean needsPartners;
+    private boolean hasAttached;
 
     @BeforeEach
     void stopOtherTraffic() {
         cluster.traffic.stop();
         world.runFor(ofSeconds(5));
         world.watch(this);
-        Outpacing.begin(cluster, epoch -> epoch.writes().stream().anyMatch(writes -> writes.filedRows() > 0));
+        Outpacing.begin(cluster, epoch -> {
+            hasAttached |= !epoch.builds().agreed().computed().isEmpty();
+            return (hasAttached || !needsPartners)
+                    && epoch.writes().stream().anyMatch(writes -> writes.filedRows() > 0);
+        });
         basis = rehearsal.await(client().read(false, Duration.ZERO, _ -> false));
     }
 
@@ -84,10 +92,13 @@ class OutpacedTest implements Observer {
         settle();
     }
 
-    @Test
-    void itEndsTooIfThereAreNoOtherWrites() {
+    /** A write of a join finds no partners until an index has been built, and so passes until then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itEndsTooIfThereAreNoOtherWrites(boolean passesAtFirst) {
+        needsPartners = passesAtFirst;
         cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
-        repeat(() -> heavy(1), ofSeconds(2), heavyWaits);
+        repeat(() -> heavy(1), ofMillis(500), heavyWaits);
         begin(false);
 
         runUntilItEnds();
@@ -180,6 +191,7 @@ class OutpacedTest implements Observer {
     public void committed(Commit commit) {
         if (commit.verdict().applied() && commit.entry().step() instanceof Step.Requeue) {
             restarts++;
+            hasAttached = false;
         }
     }
 
@@ -190,7 +202,7 @@ class OutpacedTest implements Observer {
     }
 
     private void runUntilItEnds() {
-        Duration deadline = world.now().plusMinutes(2);
+        Duration deadline = world.now().plusMinutes(5);
         while (journal().history().find(migration).isEmpty() && world.now().compareTo(deadline) < 0) {
             world.runFor(ofSeconds(1));
         }

@@ -77,6 +77,10 @@ public final class DeferredWrites {
         this.term = term;
     }
 
+    void attaching(CommitPoint point) {
+        sample.attaching(point);
+    }
+
     /** Call it before the migration is put back in the queue, so that it begins after all that has not been deferred. */
     void overwhelmed(Migration migration, List<StoreId> stores, CommitPoint from, List<Portion> writes) {
         // A hold may last for weeks, and one heavy write alone is no reason for anybody to wait.
@@ -102,7 +106,9 @@ public final class DeferredWrites {
             defer(migration, rare, true);
         } else if (!heavy.equals(threshold) && rare.equals(threshold)) {
             defer(migration, heavy, false);
-        } else if (!sitsOut && migration.estimate().seconds() <= SECONDS_OF_A_SHORT_BUILD && !tables.isEmpty()) {
+        } else if (!sitsOut
+                && migration.secondsAtItsPace(term.shape().shardCount()) <= SECONDS_OF_A_SHORT_BUILD
+                && !tables.isEmpty()) {
             defer(migration, threshold.or(WriteSize.oneRowOfEach(tables)), true);
         } else if (!awaited.isEmpty()) {
             awaited.add(migration.id());

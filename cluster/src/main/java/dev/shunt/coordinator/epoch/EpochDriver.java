@@ -248,6 +248,9 @@ final class EpochDriver {
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes(), piece.changeRows());
+        if (!piece.agreed().computed().isEmpty()) {
+            failures.attaching(work.writes().end());
+        }
         loadFeed.taken(work.writes());
         Optional<Dataflow> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(work.dataflow()) : Optional.empty();

@@ -108,6 +108,11 @@ final class EpochFailureHandler {
         withinTransaction = !writes.endsTransaction();
     }
 
+    /** The epoch that ends at this point attaches a backfill. */
+    void attaching(CommitPoint point) {
+        deferred.attaching(point);
+    }
+
     void epochEnded() {
         running = Optional.empty();
         splits.forgetUpTo(term.state().checkpoint().point());

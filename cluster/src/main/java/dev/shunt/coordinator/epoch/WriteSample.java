@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.database.CommitPoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Predicate;
 
 /** The sizes of the latest transactions, by which heavy writes are told from ordinary ingest. */
 final class WriteSample {
@@ -19,19 +20,26 @@ final class WriteSample {
     /** Those that migrations took in their stride, in the tries that a heavy write then ended. */
     private final Deque<WriteSize> passed = new ArrayDeque<>();
 
+    private CommitPoint attachedAt = CommitPoint.START;
     private int tries;
 
     void add(WriteSize size, long nowMillis, CommitPoint committed) {
         addBounded(recent, new Write(size, nowMillis, committed));
     }
 
+    /** Writes before this point prove nothing by having passed, as a join has no partners until its index is attached. */
+    void attaching(CommitPoint point) {
+        attachedAt = point;
+    }
+
     /** A try that began at that time was overwhelmed by an epoch that began at that point. */
     void tryEnded(long beganAtMillis, CommitPoint failedFrom) {
         tries++;
+        Predicate<Write> counts = write -> write.atMillis >= beganAtMillis && write.after.covers(attachedAt);
         // If some have been forgotten, the others stand for them.
-        boolean incomplete = recent.size() == REMEMBERED && recent.getFirst().atMillis >= beganAtMillis;
+        boolean incomplete = recent.size() == REMEMBERED && counts.test(recent.getFirst());
         recent.stream()
-                .filter(write -> incomplete || (write.atMillis >= beganAtMillis && !write.after.covers(failedFrom)))
+                .filter(write -> incomplete || (counts.test(write) && !write.after.covers(failedFrom)))
                 .forEach(write -> addBounded(passed, write.size));
     }
 

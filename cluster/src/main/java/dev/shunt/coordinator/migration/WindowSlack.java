@@ -31,7 +31,10 @@ final class WindowSlack {
             estimate(rebuild);
         }
         double secondsLeft = (migration.windowEndsAtMillis().get() - term.loop().wallMillis()) / 1000.0;
-        return secondsLeft > MARGIN * (rebuildSeconds + migration.estimate().upperSeconds());
+        double ownSeconds = Math.max(
+                migration.estimate().upperSeconds(),
+                migration.secondsAtItsPace(term.shape().shardCount()));
+        return secondsLeft > MARGIN * (rebuildSeconds + ownSeconds);
     }
 
     private void estimate(QueuedMigration rebuild) {
