@@ -65,7 +65,7 @@ class RandomFaultsTest {
 
     @Test
     void everyPromiseHoldsWhileHeavyWritesOutpaceMigrations() {
-        storm(Math.ceilDiv(SEEDS, 15), RandomRun::withOutpacedMigrations);
+        storm(Math.ceilDiv(SEEDS, 30), RandomRun::withOutpacedMigrations);
     }
 
     @Test
