@@ -42,12 +42,16 @@ so later changes were put at a fifth to a third of their time, and one passed it
 Neither of those mended the cause of both: a small estimate timed each batch once, in the interpreter. In a new process the first build of `parcels` was put at 63 s, against
 38 s once warm and 34 s untimed, and the promise check's join at 2.7 s against 1.0 s. Under a share such an error is the pace. Now:
 - Only calls that are computed row by row are timed. Every call is counted at 2 ns, which covers the kernels.
-- Timing goes on for 30,000 rows, or a tenth of those in question, so that the code has been compiled. It stops at once if there is nothing left to charge.
+- Timing goes on for 30,000 rows, or a tenth of those in question, so that the code has been compiled, but for no more than 0.2 s of an estimate. It stops at once if there is nothing left to charge.
 - A change that is mostly expressions teaches nothing. Learning from its counted steps alone took the time of the expressions for the cluster's slowness: after one whose
   expressions took 30 times the rest, the next such change would have been put at up to 30 times its time, and paced so.
 
-The same two are now put at 39 s and 1.0 s in a new process. `ExpressionCostsTest` has each point, with clocks that play cold code. An estimate of a large change with many
-such calls takes up to half a second longer. Expressions that really are costly still slow a change under a share, as they must.
+The same two are now put at 45 s and 1.0 s in a new process. `ExpressionCostsTest` has each point, with clocks that play cold code. An estimate of a large change with many
+such calls takes about 0.2 s longer. Expressions that really are costly still slow a change under a share, as they must.
+
+One run each, with three nodes on four cores of a busy machine. Three changes of the promise check's graph at a share of 8% took 5.6, 12.8 and 3.3 s, against 6.9, 15.8 and 4.0 s at
+`40f579d`, and its first build was put at 3.5 s, against 3.4 s there and 7.8 s before this fix. On `parcels` at 1.5M rows, 5 of 7 long migrations were within a factor of 2 and none passed a bound
+(6 of 6 before this fix; 5 of 7 at `40f579d`, with 2M rows). In that run the warming up had no limit, and changes 05, 06 and 11 waited 4 to 12 s longer outside their migration, which is why it has one now.
 
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the

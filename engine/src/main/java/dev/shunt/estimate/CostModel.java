@@ -229,7 +229,7 @@ public final class CostModel {
         Observations.Traffic traffic = observed.traffic();
         double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
         double onTop = traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
-        if (onTop <= 1) {
+        if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
             return leastUpkeep;
         }
         double freed = freedUpkeep.steps() / shards / bestStepsPerSecond();

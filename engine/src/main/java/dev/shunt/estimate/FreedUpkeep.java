@@ -29,17 +29,26 @@ final class FreedUpkeep {
         return steps.getAsDouble();
     }
 
+    /** Going only by the rows that are written to it, which is quick. */
+    double leastSteps() {
+        double written = observed.traffic().rowsPerSecondOutside(kept());
+        return Steps.of(written, written);
+    }
+
+    private Dataflow kept() {
+        return (next.retainsPrior() ? next.released() : next).dataflow();
+    }
+
     private double count() {
-        Dataflow kept = (next.retainsPrior() ? next.released() : next).dataflow();
-        double written = observed.traffic().rowsPerSecondOutside(kept);
-        if (written == 0) {
+        double least = leastSteps();
+        if (least == 0) {
             return 0;
         }
-        Scope freed = scope.ofWhatIsFreedBy(kept);
+        Scope freed = scope.ofWhatIsFreedBy(kept());
         if (!observed.samples().keySet().containsAll(freed.sampled())) {
             return Double.POSITIVE_INFINITY;
         }
         double counted = new WorkCount(freed, observed, Budget.UNLIMITED, timer).total(work -> work.upkeepSteps);
-        return Math.max(counted, Steps.of(written, written));
+        return Math.max(counted, least);
     }
 }

@@ -34,6 +34,9 @@ public final class ExpressionTimer {
     /** No more than this part of the rows in question is spent on that. */
     private static final double PART_FOR_WARMING_UP = 0.1;
 
+    /** Nor more than this of one estimate, whose later formulas mostly run the same code. */
+    private static final long MOST_NANOS_TO_WARM_UP = 200_000_000;
+
     private static final long MOST_NANOS_AT_ONCE = 250_000_000;
 
     /** After this, one estimate times each batch only once. */
@@ -104,8 +107,8 @@ public final class ExpressionTimer {
             long took = clock.getAsLong() - start;
             double inAll = Arrays.stream(nanos).sum();
             boolean hasNothingToGain = inAll == 0 || trials.stream().allMatch(Trial::tookNoTime);
-            boolean isSure =
-                    took >= PART_FOR_TIMING * rowsInQuestion * inAll && (double) runs * ROWS_OF_A_BATCH >= warmUpRows;
+            boolean isWarm = (double) runs * ROWS_OF_A_BATCH >= warmUpRows || spent + took > MOST_NANOS_TO_WARM_UP;
+            boolean isSure = isWarm && took >= PART_FOR_TIMING * rowsInQuestion * inAll;
             boolean settled = runs >= trials.size() && (hasNothingToGain || isSure || spent + took > MOST_NANOS);
             if (settled || took > MOST_NANOS_AT_ONCE) {
                 spent += took;
