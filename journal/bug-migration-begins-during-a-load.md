@@ -16,7 +16,8 @@ On a machine that is short of processors, the change of A4 and A5 is refused whe
 both ways, each with the wait for one epoch, and all but the failover counted six times on a new cluster. That passed 15 s once an epoch took 0.35 s.
 But the length of an epoch is measured, and nothing about it is learnt, so those waits now count three times, as on an old cluster
 (`KnownBudgetBugsTest.aSmallRebuildOnANewClusterFitsItsWindowThoughEpochsAreSlow`). The refusal remains from 0.7 s on, where `evenIfTheyTakeASecond` is expected to fail:
-the rest is the failover and the way back, which the window must hold. The epochs are
+the rest is the failover and the way back, which the window must hold. It also remains once a slow small change has been learnt from: with writers and four busy loops
+on a cluster's four cores, one such rebuild was admitted and took 2.7 s, and the next four were refused. The epochs are
 the last without a load, so they may be from before it. They are kept, as writers beside a load are slowed, and would understate the traffic after it.
 
 A `--hold` that builds nothing also becomes ready only after the load. It was admitted with a bound of 5 s and took 25 s, so it now goes into the queue too.

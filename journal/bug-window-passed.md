@@ -52,6 +52,7 @@ such calls takes about 0.2 s longer. Expressions that really are costly still sl
 One run each, with three nodes on four cores of a busy machine. Three changes of the promise check's graph at a share of 8% took 5.6, 12.8 and 3.3 s, against 6.9, 15.8 and 4.0 s at
 `40f579d`, and its first build was put at 3.5 s, against 3.4 s there and 7.8 s before this fix. On `parcels` at 1.5M rows, 5 of 7 long migrations were within a factor of 2 and none passed a bound
 (6 of 6 before this fix; 5 of 7 at `40f579d`, with 2M rows). In that run the warming up had no limit, and changes 05, 06 and 11 waited 4 to 12 s longer outside their migration, which is why it has one now.
+On `larkspur` at 300,000 rows, with more writes than the cores could take, all 14 changes were admitted and none passed a bound, but four of six long ones took two to three times their estimate.
 
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the
