@@ -10,6 +10,7 @@ in a heap of 300 MB, as rows with many joins are sealed. But one view with 100 c
 or after a minute of processor time and a quarter of a second for each live view. The count was between 0.8 and 2.4 times the heap that was really in use.
 The examples count under 1 MB.
 
+Each plan that is made after a failed rehearsal has the same allowance, which at first it lacked.
 Loading a live graph plans nothing. A request that only drops, and the rebuild of views that are set aside, have no limit. The first views of a cluster get an hour, for the sake of restores.
 
 **Tests.** `PlanningAllowanceTest`. On a node of 640 MB with one core, that view had no answer after 100 s, and is now refused after 29 s.
@@ -17,6 +18,7 @@ Loading a live graph plans nothing. A request that only drops, and the rebuild o
 **Cost.** A change that would have been planned in the end can now be refused, and on a slow coordinator sooner. No plan has changed.
 
 **Still open.** The search is as slow as it was (`LongChainTest`). Remembering the prover's answers took the chain of 12 from 1,160 MB to 437 MB, but not its growth, and was not kept.
+Proofs are 85% of it, but even with none at all the chain of 12 takes 136 MB where that of 6 takes 14, which is still more than the test allows.
 A narrower search would lay out live graphs differently.
 
 ## Nor had parsing

@@ -33,7 +33,6 @@ import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.reuse.Shortcut;
-import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -244,7 +243,7 @@ public final class Admissions {
         Function<Planner, Plan> planning =
                 other -> setAside.plan(other, journal, plan.next().sources(), request.options());
         return setAside.all().isEmpty()
-                ? new RehearsingPlanner(planner, journal.live(), planning).insteadOf(plan)
+                ? PlanningAllowance.OF_THIS_PROCESS.insteadOf(plan, planner, journal.live(), planning)
                 : Optional.empty();
     }
 

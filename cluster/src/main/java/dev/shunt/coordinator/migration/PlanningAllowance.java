@@ -3,15 +3,20 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.scan.TokenScanner;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -80,6 +85,15 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
             // The parser gets no further either, and says why.
             return tokens;
         }
+    }
+
+    /** Rehearses a plan. Each one that is made in its place is held to the allowance too, as a plainer plan can be much larger. */
+    Optional<Plan> insteadOf(Plan plan, Planner planner, GraphVersion live, Function<Planner, Plan> planning) {
+        Function<Planner, Plan> limited = other -> plan(
+                live,
+                new GraphText(live.sources()).editsTo(new GraphText(plan.next().sources())),
+                () -> planning.apply(other));
+        return new RehearsingPlanner(planner, live, limited).insteadOf(plan);
     }
 
     private static Refusal refusal(String limit) {

@@ -79,6 +79,29 @@ class PlanningAllowanceTest {
         assertThat(apply(withChecksEvery(Duration.ofDays(1)), fewer).views()).containsOnlyKeys("large");
     }
 
+    /** A wrong rule is stood in for by a plan for other SQL than it claims to be for. */
+    @Test
+    void aPlanThatIsMadeAfterAFailedRehearsalIsStoppedToo() {
+        apply(AMPLE, SMALL);
+        String added = SMALL + "CREATE VIEW added AS SELECT count(*) FROM t WHERE id %s 3;";
+        Plan wrong = plan(planner, added.formatted("<"));
+        GraphVersion next = wrong.next();
+        var claimed = new GraphVersion(
+                next.number(),
+                sourcesOf(added.formatted(">=")),
+                next.catalog(),
+                next.dataflow(),
+                next.labels(),
+                next.views(),
+                0);
+        var claiming = new Plan(wrong.tables(), wrong.transition(), claimed, wrong.nextFreeNumber(), wrong.work());
+
+        assertThatThrownBy(() -> withChecksEvery(Duration.ofDays(1))
+                        .insteadOf(claiming, planner, live, other -> plan(other, SMALL + subqueries(4))))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("over 60 s");
+    }
+
     private static PlanningAllowance withChecksEvery(Duration time) {
         var nanos = new AtomicLong();
         return new PlanningAllowance(Long.MAX_VALUE, ThreadMeter.of(() -> nanos.addAndGet(time.toNanos()), () -> 0));
@@ -91,13 +114,20 @@ class PlanningAllowanceTest {
     }
 
     private GraphVersion apply(PlanningAllowance allowance, String graph) {
-        var sources = List.of(new SourceFile("graph.sql", graph));
         Plan plan = allowance.plan(
                 live,
-                new GraphText(live.sources()).editsTo(new GraphText(sources)),
-                () -> planner.plan(live, sources, new PlanOptions(false, false, true, Optional.empty()), freeNumber));
+                new GraphText(live.sources()).editsTo(new GraphText(sourcesOf(graph))),
+                () -> plan(planner, graph));
         freeNumber = plan.nextFreeNumber();
         live = plan.next();
         return live;
+    }
+
+    private Plan plan(Planner with, String graph) {
+        return with.plan(live, sourcesOf(graph), new PlanOptions(false, false, true, Optional.empty()), freeNumber);
+    }
+
+    private static List<SourceFile> sourcesOf(String graph) {
+        return List.of(new SourceFile("graph.sql", graph));
     }
 }
