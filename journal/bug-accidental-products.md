@@ -22,4 +22,9 @@ for a lateral subquery, and that is joined back by its outer values: an index ha
 then joins the rest, as with `CROSS JOIN`. `NodeLimitTest.theWordsOfOneTextCanBeJoined` shows it, and `queries.sql` compares the forms with PostgreSQL.
 Such a view is planned anew, and so is built again on an upgrade from `40f579d`.
 
-Still open: the same join inside a correlated subquery (`NodeLimitTest.andInASubquery`).
+## The same join in a subquery
+That was joined back by its outer values too. With `StandIns`, the primary key of the text's row takes the text's place (`NodeLimitTest.andInASubquery`).
+So the parts are stored for each row, and no longer for each distinct text. An upgrade builds such a view again while it is read.
+
+Still open: a text from another view, or from a subquery that leaves the key out (`NodeLimitTest.andIfTheTextIsThatOfAView`). The binder does not know a view's key.
+A hash cannot stand in, as the only one is MD5, whose collisions would give wrong rows.

@@ -53,12 +53,32 @@ The guard of `FROM a, b WHERE a.k = (SELECT ... b.j)` also worked through the pr
 **Cost.** Those subqueries store their tables by key, and the outer values, if they can fail; a view with an age in a guard joins the clock. Such views are
 planned anew on upgrade. The drawn views have 11% more stores. A guard in the `SELECT` list of `FROM a, b` reads their product, even if a query further out joins them.
 
+## Inequalities, and LATERAL after a comma
+**How it showed.** Of 1,200 [drawn views](bug-one-failure-hid-another.md), 35 failed where PostgreSQL answered under every plan. Now 14 do.
+
+**Fix.**
+- To narrow a table by an inequality would be a product. `UnaskedFailures` sends only the rows on which a condition fails through a semi join with the outer values.
+- An aggregate that only a condition on the outer row ties to it is computed on demand, within its `CASE` too.
+- After a comma, a `LATERAL` subquery is guarded by the joined rows if it reads those anyway, as an aggregate does. Otherwise by the table that its values come from.
+  A `WHERE` that can fail guards it too, and lets the rows through on which it fails.
+- An upgrade stopped the views with a subquery on demand, though their rows are right: the form without guards, which proves that, had this one left in.
+
+**Tests.** `FailingRowsTest`, `OutdatedViewsTest`, `queries.sql`.
+
+**Cost.** Such a subquery computes its conditions twice, and has about two more stores. With the checks of keys, the drawn views have 6% more. An upgrade from `40f579d` builds
+them again while they are read; one that also uses the time is stopped meanwhile, as it gains a check.
+
 ## What is left
-- **No equality.** The joins and groups of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
-  Also the rest of such a subquery while no outer row asks at all. Narrowing it would index the whole table on one shard.
+Judged by their form, seven of those 14 are an `EXISTS` of which PostgreSQL makes a join, and there [its plan decides](bug-one-failure-hid-another.md#where-the-two-still-differ). In four it takes the conditions of a `WHERE`,
+or a condition and a join, in another order. The rest are among these kinds, each of which has a test that is expected to fail:
+- **No equality.** The groups and further subqueries of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
+  Which of its rows would fail is not known from their own columns.
 - **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md).
+  To follow it, a store would have to look at all outer rows each second, or keep them on one shard for the day that a row fails.
 - **Many subqueries.** A fifth guard in one `SELECT` that is itself a subquery's value is dropped, and late guards do not see the conditions with subqueries just before them.
-- A `LATERAL` subquery after a comma join, and an uncorrelated subquery over tables that only an inequality joins.
+  Without that bound, planning seven uncorrelated ones allocated 32 GB in 36 s, as each guard repeats those before it. Counting only the uncorrelated ones
+  passed the test, but took sixteen mixed ones from 0.1 s to 10 s. A live view must still be planned on upgrade, so neither was kept.
+- **Products.** After a comma, the `WHERE` does not guard a `LATERAL` subquery that is no aggregate. Nor does an inequality between two tables guard an uncorrelated subquery.
 
 Carrying a failure as a value of its group, and raising it where that is read, would need no guards. It takes a new function, which a cluster at
 level 1 could not plan, so live views would stop loading there.

@@ -51,6 +51,17 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     private static final String BAD_SUM = "(SELECT sum(ref::int) FROM events)";
 
     static final List<String> ANSWERING = List.of(
+            "SELECT * FROM (SELECT kind, (SELECT count(*) FROM orders o JOIN customers c ON c.id = code::int WHERE o.id = ref::int) FROM events) s WHERE kind = 'cart'",
+            "SELECT (SELECT count(*) FROM orders o JOIN customers c ON c.id = code::int WHERE o.id = ref::int AND customer = e.id) FROM events e",
+            "SELECT n FROM customers c, events e, LATERAL (SELECT code::int AS n FROM orders WHERE id = ref::int ORDER BY 1 LIMIT 1) s WHERE c.id = e.id AND kind = 'cart'",
+            "SELECT n FROM customers c, LATERAL (SELECT sum(ref::int) AS n FROM events WHERE id = c.id) s WHERE 2 / c.id = 2",
+            "SELECT n FROM customers c, orders o, LATERAL (SELECT sum(ref::int) AS n FROM events WHERE id = c.id) s WHERE c.id = o.customer",
+            "SELECT n FROM cities, customers c, orders o, LATERAL (SELECT ref::int AS n FROM events WHERE id = o.customer ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer AND city = name",
+            "SELECT (SELECT count(*) FROM events WHERE id <= o.customer AND ref::int > 0) FROM orders o",
+            "SELECT (SELECT count(*) FROM events, jsonb_array_elements(payload) WHERE id BETWEEN customer - 1 AND customer) FROM orders",
+            "SELECT id FROM orders o WHERE id NOT IN (SELECT id FROM events WHERE id <= o.customer AND ref::int > 0)",
+            "SELECT CASE WHEN id = 1 THEN (SELECT sum(ref::int) FROM events WHERE c.id > 1) END FROM customers c",
+            "SELECT n FROM events e, LATERAL (SELECT sum(code::int) AS n FROM orders WHERE kind = 'cart' AND id = e.ref::int) s",
             "SELECT (SELECT count(*) FROM events e, orders p WHERE p.id = e.ref::int AND e.id = o.customer) FROM orders o",
             "SELECT (SELECT max(p.code) FROM events e LEFT JOIN orders p ON p.id = e.ref::int WHERE e.id = o.customer) FROM orders o",
             "SELECT (SELECT count(*) FROM events e JOIN customers c ON c.id = e.id AND e.ref::int > 0 WHERE c.id = o.customer) FROM orders o",
@@ -120,6 +131,15 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                     + " = 'BE')");
 
     static final List<String> FAILING = List.of(
+            "SELECT (SELECT count(*) FROM events WHERE id <= c.id AND ref::int > 0) FROM customers c",
+            "SELECT (SELECT count(*) FROM events e LEFT JOIN orders p ON p.id = e.ref::int AND e.id < o.customer AND o.id > 0 WHERE e.ref::int > 0) FROM orders o",
+            "SELECT ref::int > 0 AND (SELECT count(code::int) FROM orders WHERE customer < e.id) > 0 FROM events e",
+            "SELECT ref::int > 0 OR NOT EXISTS (SELECT 1 FROM orders WHERE code::int > 0) FROM events",
+            "SELECT (SELECT count(*) FROM customers c JOIN orders o ON o.code::int = c.id WHERE c.id = e.ref::int) FROM events e",
+            "SELECT n FROM events e, LATERAL (SELECT sum(1 / id) AS n FROM customers WHERE id = e.ref::int) s",
+            "SELECT id FROM events e WHERE 1 IN (SELECT 1 / id FROM customers WHERE id = e.ref::int)",
+            "SELECT id FROM events WHERE ref::int > 7 AND id + 6 <= " + BAD_SUM,
+            "SELECT e.id FROM events e JOIN customers c ON c.id = e.ref::int WHERE e.id + 6 <= " + BAD_SUM,
             "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id = c.id) FROM customers c",
             "SELECT id FROM customers c WHERE id IN (SELECT id FROM events WHERE id = c.id AND ref::int > 0)",
             "SELECT id FROM customers WHERE id NOT IN (SELECT id FROM events WHERE id < 3 OR ref::int > 0)",
@@ -274,9 +294,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: only an equality keeps a subquery's joins from rows that no outer row asks for",
-            withExceptions = SqlException.class)
     void anInequalityGuardsTheJoinsOfASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer) FROM orders o");
@@ -294,6 +311,41 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                                 ::formatted)
                 .collect(Collectors.joining());
         rowsThatAreLeftOutFailNothing("SELECT CASE" + others + " ELSE " + BAD_SUM + " END FROM orders o");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: an inequality does not keep a subquery's rows from asking for a further subquery",
+            withExceptions = SqlException.class)
+    void anInequalityGuardsANestedSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: after a comma, all rows of a table ask for a LATERAL subquery that is no aggregate",
+            withExceptions = SqlException.class)
+    void aCommaJoinGuardsALateralSubqueryWithALimit() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: tables that only an inequality joins ask for a subquery as soon as each has a row",
+            withExceptions = SqlException.class)
+    void aJoinByAnInequalityGuardsASubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: a key of an order that decides nothing is not computed, so its failure is not seen",
+            withExceptions = AssertionError.class)
+    void anOrderByTheTimeAloneCanFail() throws SQLException {
+        aFailureIsNotTakenForNull(
+                "SELECT id FROM events ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1");
     }
 
     @Test

@@ -32,6 +32,13 @@ class OutdatedViewsTest {
     }
 
     @Test
+    void norAreThoseWhoseSubqueriesAreNowGuarded() throws IOException {
+        old = version("40f579d-subqueries");
+
+        assertThat(outdatedIn(old).doubtful()).isEmpty();
+    }
+
+    @Test
     void viewsThatMayHaveWrongRowsAreStopped() {
         assertThat(stopped()).contains("other_schema", "ordered", "by_age", "by_distance", "two_names", "escaped");
         assertThat(outdatedIn(old).doubtful()).contains("stateless");

@@ -163,6 +163,10 @@ SELECT * FROM t, generate_series(0, t.a) g JOIN LATERAL (SELECT * FROM u WHERE u
 SELECT * FROM t JOIN (generate_series(0, t.a) g JOIN u ON u.a = g) ON u.id <> t.id
 SELECT * FROM t LEFT JOIN (generate_series(0, t.a) g JOIN u ON u.a = g) ON true
 SELECT id, (SELECT count(*) FROM w, generate_series(w.k, t.a) g JOIN u ON u.a = g AND u.id <> t.id) FROM t
+SELECT id, (SELECT count(*) FROM string_to_table(s, 'p') g LEFT JOIN u ON u.v = g WHERE g <> s) FROM t
+SELECT k, j, l.* FROM w LEFT JOIN (SELECT s, id FROM t) x ON x.id = k, LATERAL (SELECT g, count(u.id) FROM string_to_table(x.s, NULL) g LEFT JOIN u ON u.v > g GROUP BY g) l
+SELECT a FROM (SELECT a, s FROM t) x WHERE EXISTS (SELECT 1 FROM string_to_table(s, NULL) g JOIN t ON left(t.s, 1) = g AND t.a <> x.a)
+SELECT id, (SELECT count(*) FROM u WHERE u.id < t.id AND u.a + 1 > 1), a NOT IN (SELECT z FROM w LEFT JOIN u ON u.id = z + 1 WHERE k <> t.id) FROM t
 SELECT a, generate_series(1, a), unnest(ARRAY[s, 'z']), count(*) OVER () FROM t
 SELECT unnest(string_to_array(s, 'p')) AS part, count(*) FROM t GROUP BY 1
 SELECT a, g FROM (SELECT a FROM t INTERSECT ALL SELECT a FROM u) x, generate_series(0, a) g

@@ -102,12 +102,30 @@ class NodeLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A subquery is joined back by its outer values, so an index holds the whole text with each word",
-            withExceptions = CompletionException.class)
     void andInASubquery() {
         assertWordsAreJoined(
                 "SELECT sum((SELECT count(*) FROM string_to_table(body, ' ') w JOIN notes ON note = w)) FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM string_to_table(body, ' ') w JOIN notes ON note = w)",
+                "SELECT sum(c) FROM t, LATERAL (SELECT count(*) AS c FROM notes, string_to_table(body, ' ') w WHERE note = w) s",
+                "SELECT sum((SELECT count(*) FROM string_to_table(body, ' ') w WHERE w IN (SELECT note FROM notes))) FROM t"
+            })
+    void andInOtherKindsOfSubquery(String view) {
+        assertWordsAreJoined(view);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a table's primary key stands in for a text, so an index holds that of a view with each word",
+            withExceptions = CompletionException.class)
+    void andIfTheTextIsThatOfAView() {
+        assertWordsAreJoined("""
+            SELECT sum((SELECT count(*) FROM string_to_table(body, ' ') w JOIN notes ON note = w)) FROM texts;
+            CREATE VIEW texts AS SELECT id, body FROM t""");
     }
 
     private void assertWordsAreJoined(String view) {

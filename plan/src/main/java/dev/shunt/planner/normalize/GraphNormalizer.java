@@ -98,7 +98,7 @@ public final class GraphNormalizer {
             SharedGroups sharedGroups,
             boolean literal) {
         SharedGroups own = sharedGroups.forOneView();
-        NormalView view = new ViewNormalizer(definition, readable, own, literal).normalize(filtersEarly);
+        NormalView view = new ViewNormalizer(definition, readable, own, literal, filtersEarly).normalize();
         return new Derived(
                 view,
                 isLarge(view.block()) ? sealed(view.block()) : view.block(),

@@ -37,21 +37,29 @@ final class ViewNormalizer {
     /** Whether inputs, groups and rankings are stored as they stand, so that nothing is merged with them. */
     private final boolean literal;
 
+    /** Whether it takes care not to fail on rows that nothing uses. */
+    private final boolean guardsFailures;
+
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
 
     ViewNormalizer(
-            ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups, boolean literal) {
+            ViewDefinition view,
+            Map<String, NormalRelation> readable,
+            SharedGroups sharedGroups,
+            boolean literal,
+            boolean guardsFailures) {
+        this.guardsFailures = guardsFailures;
         this.literal = literal;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
     }
 
-    NormalView normalize(boolean filtersEarly) {
+    NormalView normalize() {
         NormalRelation block =
-                evaluated(filtersEarly ? new EarlyFilters(readable).applyTo(view.query()) : view.query());
+                evaluated(guardsFailures ? new EarlyFilters(readable).applyTo(view.query()) : view.query());
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
@@ -88,8 +96,10 @@ final class ViewNormalizer {
             case Relation.Filter filter -> filter(draft(filter.input()), filter.condition());
             case Relation.Project project -> project(draft(project.input()), project.columns());
             case Relation.Join join
-            when join.isOnDemand() && Relations.canFail(join.right()) && !Facts.canFail(join.condition()) ->
-                onDemand(join);
+            when guardsFailures
+                    && join.isOnDemand()
+                    && Relations.canFail(join.right())
+                    && !Facts.canFail(join.condition()) -> onDemand(join);
             case Relation.Join join ->
                 join.kind() == JoinKind.INNER
                         ? filter(product(draft(join.left()), draft(join.right())), join.condition())
@@ -152,10 +162,14 @@ final class ViewNormalizer {
         Draft left = draft(join.left());
         int before = hazards.size();
         Draft right = draft(join.right());
-        if (hazards.size() > before) {
-            NormalRelation asking = PendingConditions.apply(left, (_, _) -> {});
-            NormalRelation demand = ifAny(asking.where(Terms.from(join.condition(), asking.columns())));
-            hazards.subList(before, hazards.size()).replaceAll(hazard -> given(demand, hazard));
+        List<Hazard> waiting = takeHazardsFrom(before);
+        if (!waiting.isEmpty()) {
+            NormalRelation asking = PendingConditions.apply(left, this::note);
+            // A row whose own condition fails asks too. Else the aggregate's wrong value could drop it, and hide both.
+            var demands = new ArrayList<NormalRelation>();
+            demands.add(ifAny(asking.where(Terms.from(join.condition(), asking.columns()))));
+            takeHazardsFrom(before).forEach(hazard -> demands.add(ifAny(failing(hazard))));
+            demands.forEach(demand -> waiting.forEach(hazard -> hazards.add(given(demand, hazard))));
         }
         if (join.condition().equals(Expression.TRUE)) {
             return product(left, right);
@@ -167,6 +181,12 @@ final class ViewNormalizer {
                         List.of(join.condition(), value, new Expression.Constant(null, value.type())),
                         value.type()));
         return project(product(left, right), columns);
+    }
+
+    private List<Hazard> takeHazardsFrom(int position) {
+        List<Hazard> taken = List.copyOf(hazards.subList(position, hazards.size()));
+        hazards.subList(position, hazards.size()).clear();
+        return taken;
     }
 
     /** One row, or else none and then the relation has none. What only a later condition joins is not counted as a product. */
@@ -186,9 +206,12 @@ final class ViewNormalizer {
         if (demand.rows().equals(Rows.UNIT)) {
             return hazard;
         }
-        var watched = new NormalRelation(hazard.rows(), List.of(hazard.failure()));
-        NormalRelation failing = Joins.product(watched.where(Terms.present(hazard.failure())), demand);
+        NormalRelation failing = Joins.product(failing(hazard), demand);
         return new Hazard(failing.rows(), failing.columns().getFirst());
+    }
+
+    private static NormalRelation failing(Hazard hazard) {
+        return new NormalRelation(hazard.rows(), List.of(hazard.failure())).where(Terms.present(hazard.failure()));
     }
 
     private Draft outerJoin(Relation.Join join) {

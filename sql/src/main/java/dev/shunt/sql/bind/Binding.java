@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Typing;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.decorrelate.RelationBuilder;
+import dev.shunt.sql.decorrelate.StandIns;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -79,7 +80,14 @@ public final class Binding {
     }
 
     RelationBuilder buildOn(Relation start) {
-        return new RelationBuilder(start, subqueries == Subqueries.GUARDED);
+        boolean guarded = subqueries == Subqueries.GUARDED;
+        // A query stores nothing. Without guards, a view keeps the form that earlier releases gave it.
+        return new RelationBuilder(
+                start,
+                guarded,
+                guarded && isDefinition()
+                        ? Optional.of(new StandIns(schema, this::newOuterReference))
+                        : Optional.empty());
     }
 
     Expression time(int offset, String function) {

@@ -248,8 +248,8 @@ public final class Pipeline {
         var arguments = new ArrayList<Expression>();
         for (Expression argument : call.arguments()) {
             boolean guards = Branches.areIn(call) && hasFailingSubquery(argument);
-            arguments.add(resolve(
-                    argument, guards ? Lists.concatenate(conditions, Branches.reaching(call, arguments)) : conditions));
+            List<Expression> reaching = guards ? Branches.reaching(call, arguments, relation()) : List.of();
+            arguments.add(resolve(argument, Lists.concatenate(conditions, reaching)));
         }
         return List.copyOf(arguments);
     }

@@ -11,18 +11,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The outer references of one subquery, and their values as expressions over the enclosing rows.
  *
+ * @param determined the references for which others are {@link StandIns}
  * @param guardsFailures whether all that can fail is kept from the rows that no outer value asks for. PostgreSQL does so
  *     where it computes a value for each row, and need not where it makes a join of the subquery
  */
 record Correlation(
         List<Parameter> references,
         List<Expression> values,
+        Set<Parameter> determined,
         Relation enclosing,
         boolean guardsSubqueries,
         boolean guardsFailures) {
@@ -32,12 +36,23 @@ record Correlation(
     /** Beyond that, a guard reads the rows as they were before their last subqueries. Any number of guards may. */
     private static final int MOST_EARLIER_OPERATORS = 30;
 
-    static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
+    static Correlation of(
+            Relation subquery,
+            Map<Parameter, Expression> meanings,
+            Map<Parameter, List<Parameter>> standIns,
+            RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
+                .flatMap(used -> Stream.concat(Stream.of(used), standIns.getOrDefault(used, List.of()).stream()))
                 .toList();
         List<Expression> values = references.stream().map(meanings::get).toList();
-        return new Correlation(references, values, enclosing.enoughFor(values), enclosing.guardsSubqueries(), false);
+        return new Correlation(
+                references,
+                values,
+                standIns.keySet(),
+                enclosing.enoughFor(values),
+                enclosing.guardsSubqueries(),
+                false);
     }
 
     /** For a subquery that refers only to queries further out. Its references stand for themselves, and those lift them later. */
@@ -48,6 +63,7 @@ record Correlation(
         return new Correlation(
                 references,
                 List.copyOf(references),
+                Set.of(),
                 enclosing.enoughFor(List.of()),
                 enclosing.guardsSubqueries(),
                 false);
@@ -81,16 +97,26 @@ record Correlation(
         if (guardsSubqueries) {
             asking = Ages.asCutoffs(awaitsJoins ? JoinedPart.of(asking, values) : asking);
         }
-        return new Correlation(references, values, asking, guardsSubqueries, guardsSubqueries);
+        return new Correlation(references, values, determined, asking, guardsSubqueries, guardsSubqueries);
     }
 
-    /** Each combination of these formulas over the references, once. One that fails does so where it is written. */
+    /** Asked by only the tables that the values come from. If those are a product still, it guards no failures. */
+    Correlation withoutProduct() {
+        Relation part = JoinedPart.of(enclosing, values);
+        return new Correlation(
+                references, values, determined, part, guardsSubqueries, guardsFailures && !JoinedPart.hasProduct(part));
+    }
+
+    /** Each combination of these formulas over the references, once. */
     Relation distinct(List<Expression> formulas) {
-        List<Expression> keys = formulas.stream()
-                .map(formula -> replace(formula, values))
-                .map(key -> Relations.canFailOver(enclosing, key) ? Expressions.unlessItFails(key) : key)
-                .toList();
+        List<Expression> keys =
+                formulas.stream().map(formula -> replace(formula, values)).toList();
         return new Relation.Aggregate(enclosing, keys, List.of());
+    }
+
+    /** For a formula over the references. */
+    boolean canFail(Expression formula) {
+        return Relations.canFailOver(enclosing, replace(formula, values));
     }
 
     /** Negative if the relation, written out, has more operators than there is room for. */
@@ -128,6 +154,7 @@ record Correlation(
     List<Expression> equalTo(List<Expression> domainColumns) {
         List<Expression> outer = withAppearance(references);
         return IntStream.range(0, outer.size())
+                .filter(index -> Relations.leaves(outer.get(index)).noneMatch(determined::contains))
                 .mapToObj(index -> TypedCalls.test(Function.NOT_DISTINCT, domainColumns.get(index), outer.get(index)))
                 .toList();
     }

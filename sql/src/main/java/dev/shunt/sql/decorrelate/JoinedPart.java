@@ -35,6 +35,22 @@ final class JoinedPart {
         return part.kept.cardinality() == width(from) ? from : part.pruned(from, 0);
     }
 
+    /** The row of NULLs that stands for a table which is left out makes none. */
+    static boolean hasProduct(Relation rows) {
+        return (rows instanceof Relation.Join join
+                        && join.condition().equals(Expression.TRUE)
+                        && join.kind() == JoinKind.INNER
+                        && join.inputs().stream().noneMatch(JoinedPart::isLeftOut))
+                || (!(rows instanceof Relation.Aggregate)
+                        && rows.inputs().stream().anyMatch(JoinedPart::hasProduct));
+    }
+
+    private static boolean isLeftOut(Relation rows) {
+        return rows instanceof Relation.Join
+                ? rows.inputs().stream().allMatch(JoinedPart::isLeftOut)
+                : rows.equals(nulls(rows));
+    }
+
     private void collect(Relation relation, int offset) {
         if (relation instanceof Relation.Filter filter) {
             collect(filter.input(), offset);

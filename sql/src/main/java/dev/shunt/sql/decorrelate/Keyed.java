@@ -34,6 +34,14 @@ record Keyed(List<Key> keys, List<Expression> guards) {
         return complete ? Optional.of(new Keyed(keys, guards)) : Optional.empty();
     }
 
+    /** Whether any of the conditions equates something inner with the outer row. */
+    static boolean hasKey(List<Expression> conditions, Correlation correlation) {
+        return conditions.stream()
+                .filter(correlation::isUsedBy)
+                .flatMap(condition -> of(List.of(condition), correlation).stream())
+                .anyMatch(keyed -> !keyed.keys().isEmpty());
+    }
+
     private static Optional<Key> key(Expression condition, int innerSide, Correlation correlation) {
         if (condition instanceof Expression.Call call
                 && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)

@@ -71,8 +71,10 @@ public final class LateralInputs {
         }
         Relation input = join.left().inputs().getFirst();
         Relation below = narrowed(input, condition);
-        if (mayComeFirst(condition, input)) {
-            Relation left = marked(new Relation.Filter(below, condition));
+        boolean comesFirst = mayComeFirst(condition, input);
+        if (comesFirst || (Relations.canFail(join.right()) && !Clock.isIn(condition))) {
+            Relation left = marked(
+                    new Relation.Filter(below, comesFirst ? condition : TimeGuards.unlessFalse(condition, input)));
             Relation right = replaced(join.right(), join.left(), left);
             if (right != join.right()) {
                 return over(join, left, right);
@@ -82,7 +84,7 @@ public final class LateralInputs {
         return over(join, left, replaced(join.right(), join.left(), left));
     }
 
-    /** One that can fail stays behind the join, unless it may be all that averts a product. */
+    /** One that can fail must do so behind the join, unless it may be all that averts a product. */
     private static boolean mayComeFirst(Expression condition, Relation input) {
         return Relations.equatesColumns(condition) || !Relations.canFailOver(input, condition);
     }

@@ -270,10 +270,7 @@ final class Lifter {
 
     /** Without one, the join with the domain would be a product. */
     private boolean hasKey(List<Expression> conditions) {
-        return conditions.stream()
-                .filter(correlation::isUsedBy)
-                .flatMap(condition -> Keyed.of(List.of(condition), correlation).stream())
-                .anyMatch(keyed -> !keyed.keys().isEmpty());
+        return Keyed.hasKey(conditions, correlation);
     }
 
     private static boolean takesOneRow(Expression expression) {

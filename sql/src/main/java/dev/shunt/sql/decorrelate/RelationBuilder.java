@@ -12,11 +12,13 @@ import dev.shunt.expression.Function;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** A relation being built. Columns are only ever added at its end, so expressions over it stay valid as it grows. */
 public final class RelationBuilder {
     private final boolean guardsSubqueries;
+    private final Optional<StandIns> standIns;
     private Relation current;
 
     /** The same rows as {@link #current}, before the latest columns were added. */
@@ -26,13 +28,18 @@ public final class RelationBuilder {
     private boolean awaitsJoins;
 
     /** @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view */
-    public RelationBuilder(Relation start, boolean guardsSubqueries) {
+    public RelationBuilder(Relation start, boolean guardsSubqueries, Optional<StandIns> standIns) {
         this.guardsSubqueries = guardsSubqueries;
+        this.standIns = standIns;
         replace(start);
     }
 
     public boolean guardsSubqueries() {
         return guardsSubqueries;
+    }
+
+    Optional<StandIns> standIns() {
+        return standIns;
     }
 
     public Relation relation() {

@@ -114,8 +114,14 @@ public final class Relations {
         return parameters;
     }
 
+    /** Whether the part itself is in the relation, and not just its equal. */
+    @SuppressWarnings("ReferenceEquality")
+    static boolean reads(Relation root, Relation part) {
+        return operators(root).stream().anyMatch(operator -> operator == part);
+    }
+
     /** A WITH query that is read twice is one object, and walking it twice would compound along a chain of them. */
-    private static List<Relation> operators(Relation root) {
+    static List<Relation> operators(Relation root) {
         var operators = new ArrayList<Relation>();
         Set<Relation> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         var pending = new ArrayDeque<>(List.of(root));

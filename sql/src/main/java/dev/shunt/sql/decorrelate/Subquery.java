@@ -12,6 +12,8 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +30,7 @@ public final class Subquery {
     private final RelationBuilder enclosing;
     private final Relation query;
     private final Map<Parameter, Expression> meanings;
+    private final Map<Parameter, List<Parameter>> standIns = new LinkedHashMap<>();
     private final Expression needed;
 
     /** {@code meanings} gives each outer reference as an expression over the enclosing rows. */
@@ -39,7 +42,14 @@ public final class Subquery {
     public Subquery(RelationBuilder enclosing, Relation query, Map<Parameter, Expression> meanings, Expression needed) {
         this.enclosing = enclosing;
         this.query = query;
-        this.meanings = meanings;
+        this.meanings = new LinkedHashMap<>(meanings);
+        enclosing
+                .standIns()
+                .ifPresent(keys -> keys.of(query, meanings, enclosing.relation())
+                        .forEach((value, key) -> {
+                            standIns.put(value, List.copyOf(key.keySet()));
+                            this.meanings.putAll(key);
+                        }));
         // It is tested for every row here, and still fails where it is written.
         Expression guard = Ages.asCutoffs(needed);
         this.needed = Relations.canFailOver(enclosing.relation(), guard) ? Expressions.unlessItFails(guard) : guard;
@@ -99,13 +109,26 @@ public final class Subquery {
         };
     }
 
+    private Correlation correlation(Relation part) {
+        return Correlation.of(part, meanings, standIns, enclosing);
+    }
+
     /** The query, for a join with the enclosing rows. */
     private Relation asked() {
-        if (!enclosing.guardsSubqueries() || !Relations.canFail(query)) {
-            return query;
-        }
-        Correlation correlation = Correlation.of(query, meanings, enclosing).ofValue(needed, enclosing);
-        return correlation.guardsFailures() ? AskedRows.of(query, correlation) : query;
+        return asking().map(asking -> AskedRows.of(query, asking, this::checkKeys))
+                .orElse(query);
+    }
+
+    /** Empty if there is no failure to guard against, or no room to. */
+    private Optional<Correlation> asking() {
+        return enclosing.guardsSubqueries() && Relations.canFail(query)
+                ? Optional.of(correlation(query).ofValue(needed, enclosing)).filter(Correlation::guardsFailures)
+                : Optional.empty();
+    }
+
+    /** Nothing reads the columns that this adds, so a view keeps only the check. */
+    private void checkKeys(Relation keys, Expression condition) {
+        enclosing.addColumns(JoinKind.LEFT, keys, whereNeeded(Expressions.shift(condition, enclosing.width())));
     }
 
     /** Whether {@link #undecided} computes all of the query once a row asks, and so has all its failures. */
@@ -137,25 +160,33 @@ public final class Subquery {
 
     /** An INNER or LEFT join with a LATERAL subquery. The condition sees the enclosing columns, then the subquery's. */
     public void joinLaterally(JoinKind kind, Expression condition) {
-        var lifter = new Lifter(Correlation.of(query, meanings, enclosing));
-        Lifted lifted = lifter.materialized(lifter.lift(hasProduct(enclosing.relation()) ? query : asked()));
+        var lifter = new Lifter(correlation(query));
+        Lifted lifted = lifter.materialized(lifter.lift(
+                asking().map(asking -> askedLaterally(asking, lifter)).orElse(query)));
         int width = enclosing.width();
         Expression both = Expressions.and(List.of(overEnclosingRow(lifted.conditionAfter(width)), condition));
         var joined = new Relation.Join(kind, enclosing.relation(), lifted.rows(), both);
         enclosing.replace(Relations.firstColumns(joined, width + Relations.width(query)));
     }
 
-    /** The WHERE that joins its tables may need one that comes later, and the outer values would be those of a product. */
-    private static boolean hasProduct(Relation rows) {
-        return (rows instanceof Relation.Join join
-                        && join.condition().equals(Expression.TRUE)
-                        && join.kind() == JoinKind.INNER)
-                || (!(rows instanceof Relation.Aggregate)
-                        && rows.inputs().stream().anyMatch(Subquery::hasProduct));
+    /** The left side must stay the object that the WHERE finds, so no check is joined to it. */
+    private Relation askedLaterally(Correlation asking, Lifter lifter) {
+        if (!JoinedPart.hasProduct(enclosing.relation())
+                || Relations.reads(lifter.materialized(lifter.lift(query)).rows(), asking.enclosing())) {
+            return AskedRows.of(query, asking, AskedRows.KeyChecks.NONE);
+        }
+        // The WHERE that joins the tables may need one that comes later, so a guard must not be the first to read their
+        // product.
+        // Nor does the WHERE reach what it reads instead, where a key could fail for rows that are left out.
+        Correlation part = asking.withoutProduct();
+        var failingKeys = new ArrayList<Relation>();
+        Relation narrowed =
+                part.guardsFailures() ? AskedRows.of(query, part, (keys, _) -> failingKeys.add(keys)) : query;
+        return failingKeys.isEmpty() ? narrowed : query;
     }
 
     private void keepExists(Relation relation, boolean wanted) {
-        Correlation correlation = Correlation.of(relation, meanings, enclosing);
+        Correlation correlation = correlation(relation);
         if (correlation.references().isEmpty()) {
             // Through an aggregate, a change reaches the enclosing rows only when the answer flips.
             Expression exists = exists(relation);
@@ -229,27 +260,32 @@ public final class Subquery {
     /** Adds aggregates over the relation's rows for each enclosing row. */
     private List<Expression> attach(Relation relation, AggregateCall... calls) {
         var aggregate = new Relation.Aggregate(relation, List.of(), List.of(calls));
-        Correlation correlation = Correlation.of(aggregate, meanings, enclosing);
-        int width = enclosing.width();
+        Correlation correlation = correlation(aggregate);
         boolean onDemand = enclosing.guardsSubqueries() && Relations.canFail(aggregate);
         if (correlation.references().isEmpty() && onDemand) {
             correlation = Correlation.ofFurtherOut(aggregate, enclosing);
         }
         if (correlation.references().isEmpty()) {
+            int width = enclosing.width();
             enclosing.addColumns(
                     onDemand ? JoinKind.LEFT : JoinKind.INNER, aggregate, onDemand ? needed : Expression.TRUE);
             return Relations.shift(Relations.columns(aggregate), width);
         }
         Correlation asking = correlation.ofValue(needed, enclosing);
         if (onDemand && asking.guardsFailures()) {
-            aggregate = (Relation.Aggregate) AskedRows.besideLifter(aggregate, asking);
+            aggregate = (Relation.Aggregate) AskedRows.besideLifter(aggregate, asking, this::checkKeys);
         }
+        int width = enclosing.width();
         Lifted groups = new Lifter(asking).groups(aggregate);
-        List<Expression> conditions = Expressions.conjuncts(groups.conditionAfter(width));
-        enclosing.addColumns(
-                JoinKind.LEFT,
-                groups.rows(),
-                Expressions.and(conditions.stream().map(this::whereNeeded).toList()));
+        var conditions = new ArrayList<>(Expressions.conjuncts(groups.conditionAfter(width)));
+        conditions.replaceAll(this::whereNeeded);
+        if (onDemand
+                && groups.rows() instanceof Relation.Aggregate total
+                && total.keys().isEmpty()) {
+            // Only conditions on the outer row tie it to that, so it is computed on demand like one that nothing ties.
+            conditions.addFirst(needed);
+        }
+        enclosing.addColumns(JoinKind.LEFT, groups.rows(), Expressions.and(conditions));
         return Lifter.countingZero(aggregate.calls(), Relations.shift(groups.columns(), width));
     }
 

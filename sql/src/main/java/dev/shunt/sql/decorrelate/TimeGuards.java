@@ -64,7 +64,7 @@ final class TimeGuards {
     }
 
     /** Keeps the rows on which the condition fails too. A join may drop them, and else they fail where it is written. */
-    private static Expression unlessFalse(Expression condition, Relation input) {
+    static Expression unlessFalse(Expression condition, Relation input) {
         if (!Relations.canFailOver(input, condition)) {
             return condition;
         }

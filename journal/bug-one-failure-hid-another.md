@@ -1,0 +1,32 @@
+# S5, S10: a subquery's guard hid a failure on which the answer depended
+
+**How it showed.** We drew 1,200 views with subqueries, over tables with one bad row each. PostgreSQL ran each in 42 ways: with no index, primary keys or more,
+with the rows in both orders, and under seven sets of `enable_*`. It also ran each with nine values in place of the failing one, to tell whether the result depends on that.
+Of 38 views that answered where it always failed, 6 did depend on it. All three causes came with [the guards](bug-filters-came-too-late.md), so no release has them.
+
+**Causes and fixes.**
+- In `ref::int > 0 AND (SELECT count(...) ...) > 0`, a row whose first operand failed did not ask for the subquery. Its count was then 0, which decided the `AND`.
+  `Branches` now takes a failure as leaving `AND` and `OR` open.
+- `AskedRows` narrowed a table by `x.id = o.ref::int`, and left the failure to the place where that is written. But a key fails only if it has a row to meet,
+  and none was left. The outer rows now also look the key up in the whole table, of which a view keeps only the check.
+  We first let it fail in the narrowing, but that fails for rows which a query further out drops.
+- In `WHERE ref::int > 7 AND id < (SELECT sum(ref::int) ...)`, the failing row did not ask, so the sum's failure waited. The wrong sum then dropped that row before
+  its own check saw it. A row whose condition fails now asks too.
+
+**Test.** `FailingRowsTest`. No drawn view now answers where its result depends on a failure, nor does the same text as a query. That held for 500 more with nested subqueries and joins on words.
+
+**Cost.** Such a key stores the table's distinct keys. That of a `LATERAL` subquery does fail in the narrowing, so only the `WHERE` of its own query guards it.
+An uncorrelated subquery that can fail has two more stores behind a condition that can. Planning ten of them in one `OR` allocates 300 MB, where it took 26.
+
+## Where the two still differ
+35 of the views answer where PostgreSQL always fails, and give what it does with any value in place of the failing one. SQL leaves the first two kinds open, and PostgreSQL
+does not keep to one outcome either.
+
+| Kind | Here | PostgreSQL |
+|---|---|---|
+| A later operand decides: `s::int > 1 AND (SELECT count(*) ...) > 2` | Answers | Fails. With the operands exchanged it gives our rows |
+| A join, `LATERAL` or subquery drops the row before a condition that can fail | Answers | Fails. With the join behind `OFFSET 0` it gives our rows |
+| A view's `ORDER BY` has no `LIMIT`, or the key is of the time alone | Answers | Fails |
+| `EXISTS (... x.k = o.k AND x.s::int > 1)`, where no outer row has the bad row's key | Fails | Fails in 31 of 42 runs. It always answers only if there is no outer row at all |
+
+Such a key of an order cannot change which rows a view has. To check one of the time would make a store below the view follow each second, and so have it refused.
