@@ -24,5 +24,22 @@ Tests: `TornLogTest.unlessTheyWereBeingFlushedTogether` and the five after it.
 Flushing each entry alone would need no note, but a voter that is behind could then catch up no faster than a busy leader writes.
 
 **Cost.** A flush of several entries takes two flushes of the disk; one of a single entry is as before. Earlier releases ignore the file.
-As with the last entry, a sector that turns to zeros passes for a tear if it is in the very last flush before a power cut.
-Ratis gives no notice of the flush that closes a segment, so a tear of several entries in that one still counts as damage.
+
+**The flush that closes a segment** was thought to come without notice, and so to need `vouch` when torn. It does not. Ratis 3.3 flushes, with notice, whenever
+its next task is not another entry, so a segment has nothing left to flush when it is closed. `FlushNoticeTest` holds Ratis to that.
+
+## The end of the log was lost in silence
+A sector of the last flush that later turns to zeros leaves the same bytes as a tear. So does a file that is cut short, and an open segment that is gone left no trace at all.
+Among several voters that is an old disk, which the others make good. A sole voter started without those acknowledged writes, and called itself healthy.
+
+**Fix.** The file `log/committed` holds an index up to which the log was flushed and committed (`CommitMark`). A log that ends before it has lost entries: the node
+keeps a copy of its last segment in `damaged`, and is no witness. A sole voter serves nothing until a person vouches or restores. With one copy, no design could do more.
+- A sole voter flushes the mark before it applies an entry, and so before any client hears of it. So does one that is being joined by a second, until that move is committed.
+- Any other voter writes it in the background, ten times a second. That matters when it becomes the only copy, because the other disk with those entries is emptied.
+  It leaves this: both copies of an entry fail, one of them with zeros, and that one's node stopped within a moment of the commit. That is two faults, of which one is an old disk.
+- A mark that is damaged says nothing. It is removed when the log is known to give up its entries, as after a wrong `vouch`.
+
+**Tests.** `TornLogTest.aSoleVoterKnowsWhen…` and the four after it.
+
+**Cost.** A sole voter flushes once more for each batch that it commits. On a busy machine, in three alternating runs on one node, the median `INSERT` of one client went
+from 2.5 to 3.2 ms, and eight clients from 1,600 to 1,380 a second. Other voters flush up to ten more times a second, and no write waits for that. Earlier releases ignore the file.

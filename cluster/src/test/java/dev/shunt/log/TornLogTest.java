@@ -1,12 +1,15 @@
 package dev.shunt.log;
 
 import static dev.shunt.testing.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shunt.log.disk.LogDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,6 +217,114 @@ class TornLogTest {
             rig.vouchFor(1);
             rig.writeLittle();
             rig.assertHealthy(0);
+        }
+    }
+
+    /** The disk is copied as soon as the answer comes, as a power cut would leave it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"zeros", "cut", "gone"})
+    void aSoleVoterKnowsWhenTheLastEntryThatItAcknowledgedIsLost(String how) throws Exception {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            Path copy = folder.resolve("copy");
+            rig.log(0)
+                    .append(entryOfOnes())
+                    .thenRun(() -> copyDisk(rig.diskOf(0), copy))
+                    .join();
+            rig.stop(0);
+            Disks.copy(copy, rig.diskOf(0));
+            Path open = Disks.files(rig.diskOf(0), "log_inprogress.*").getFirst();
+            switch (how) {
+                case "zeros" -> loseASectorOfOnes(open);
+                case "cut" -> Files.write(open, Arrays.copyOf(Files.readAllBytes(open), sectorOfOnes(open)));
+                default -> Files.delete(open);
+            }
+
+            assertThat(new LogDisk(rig.diskOf(0)).repair().intact()).isFalse();
+            if (how.equals("zeros")) {
+                assertThat(rig.diskOf(0).resolve("damaged").resolve(open.getFileName()))
+                        .exists();
+                rig.start(0);
+                rig.vouchFor(1);
+                rig.assertHealthy(0);
+                rig.stop(0);
+                assertThat(new LogDisk(rig.diskOf(0)).repair().intact()).isTrue();
+            }
+        }
+    }
+
+    /** It may be the only copy by then, and must not pass for a witness. */
+    @Test
+    void soDoesAVoterOfSeveralSoonAfterwards() throws Exception {
+        try (var rig = new LogRig(folder, 2, 2)) {
+            rig.writeLittle();
+            rig.log(rig.leader()).append(entryOfOnes()).join();
+            Path copy = folder.resolve("copy");
+            for (int node : List.of(0, 1)) {
+                eventually(() -> assertThatCode(() -> {
+                            Disks.copy(rig.diskOf(node), copy);
+                            loseASectorOfOnes(
+                                    Disks.files(copy, "log_inprogress.*").getFirst());
+                            assertThat(new LogDisk(copy).repair().intact()).isFalse();
+                        })
+                        .doesNotThrowAnyException());
+            }
+        }
+    }
+
+    /** Ratis starts with nothing committed. */
+    @Test
+    void aRestartDoesNotForgetHowFarTheLogWasCommitted() throws IOException {
+        Files.write(segments.resolve("log_inprogress_0"), segment(0, 5));
+        disk.committed().raiseTo(5);
+        disk = new LogDisk(folder.resolve("alone"));
+        assertRepairedUpTo(5, true);
+        disk.committed().raiseTo(2);
+
+        Files.write(segments.resolve("log_inprogress_0"), segment(0, 4));
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void butEntriesThatALeaderHasTakenBackAreNotMissed() throws IOException {
+        disk.committed().raiseTo(5);
+        disk.logTruncated(5);
+        Files.write(segments.resolve("log_inprogress_0"), segment(0, 4));
+        assertRepairedUpTo(4, true);
+    }
+
+    @Test
+    void andDamageToThatRecordCostsNothing() throws IOException {
+        Files.write(segments.resolve("log_inprogress_0"), segment(0, 5));
+        disk.committed().raiseTo(5);
+        Disks.flipMiddleByte(folder.resolve("alone/committed"));
+        assertRepairedUpTo(5, true);
+    }
+
+    private static byte[] entryOfOnes() {
+        byte[] entry = Ledger.entry(1_000, 4 * SECTOR);
+        Arrays.fill(entry, SECTOR, entry.length, (byte) 1);
+        return entry;
+    }
+
+    private static int sectorOfOnes(Path segment) throws IOException {
+        int at = new String(Files.readAllBytes(segment), ISO_8859_1).indexOf("\1".repeat(2 * SECTOR));
+        assertThat(at).isPositive();
+        return (at / SECTOR + 1) * SECTOR;
+    }
+
+    private static void loseASectorOfOnes(Path segment) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment);
+        int start = sectorOfOnes(segment);
+        Arrays.fill(bytes, start, start + SECTOR, (byte) 0);
+        Files.write(segment, bytes);
+    }
+
+    private static void copyDisk(Path from, Path to) {
+        try {
+            Disks.copy(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

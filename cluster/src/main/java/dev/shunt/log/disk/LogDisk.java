@@ -31,6 +31,7 @@ public final class LogDisk {
     private final Path segments;
     private final Snapshots snapshots;
     private final FlushIntent flushes;
+    private final CommitMark committed;
     private volatile Optional<Path> syncedSegment = Optional.empty();
 
     /** What a sound disk holds. {@code voters} is the last entry that set the voters. */
@@ -46,6 +47,7 @@ public final class LogDisk {
         segments = ratisFolder().resolve(GROUP.toString()).resolve("current");
         snapshots = new Snapshots(this.folder.resolve("snapshots"));
         flushes = new FlushIntent(this.folder.resolve("flushing"));
+        committed = new CommitMark(this.folder.resolve("committed"));
     }
 
     public Path ratisFolder() {
@@ -60,6 +62,10 @@ public final class LogDisk {
         return flushes;
     }
 
+    public CommitMark committed() {
+        return committed;
+    }
+
     public boolean wasEverUsed() {
         return Files.exists(persistedVote()) || Files.exists(intact());
     }
@@ -72,6 +78,7 @@ public final class LogDisk {
 
     /** A crash in between leaves a log that does not continue the snapshot, which {@link #repair} drops too. */
     public void replaceLogWith(SnapshotFile received) throws IOException {
+        committed.clearIfBeyond(received.last().index());
         snapshots.publish(received);
         for (LogSegment segment : LogSegment.readAll(segments).reversed()) {
             Files.delete(segment.path());
@@ -96,8 +103,11 @@ public final class LogDisk {
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
         boolean voteLost = persistedVote.isEmpty() && Files.exists(intact());
+        committed.load();
+        boolean endLost = committed.covers(last.index() + 1);
         boolean lost = all.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
+                || endLost
                 || voteLost;
         if (lost) {
             LOG.warn("The log in {} has lost entries or votes, which only the other voters can make good", folder);
@@ -108,7 +118,7 @@ public final class LogDisk {
             damaged.add(Files.copy(persistedVote(), folder.resolve("raft-meta"), REPLACE_EXISTING));
         }
         for (LogSegment segment : log) {
-            if (segment.damaged()) {
+            if (segment.damaged() || (endLost && segment.equals(log.getLast()))) {
                 // A copy, because its sound start stays in use.
                 damaged.add(
                         Files.copy(segment.path(), folder.resolve(segment.path().getFileName()), REPLACE_EXISTING));
@@ -125,6 +135,7 @@ public final class LogDisk {
         for (LogSegment segment : log) {
             segment.settle();
         }
+        committed.clearIfBeyond(last.index());
         flushes.restartAfter(last.index());
         long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
         return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
@@ -244,9 +255,10 @@ public final class LogDisk {
     }
 
     /** After a truncation, a new segment may take the name of the one that was synced. */
-    public void logTruncated(long firstRemoved) {
+    public void logTruncated(long firstRemoved) throws IOException {
         flushes.truncatedFrom(firstRemoved);
         syncedSegment = Optional.empty();
+        committed.clearIfBeyond(firstRemoved - 1);
     }
 
     private void discardIfCondemned() throws IOException {

@@ -1,6 +1,7 @@
 package dev.shunt.log.raft;
 
 import dev.shunt.log.LogApplier;
+import dev.shunt.log.disk.CommitMark;
 import dev.shunt.log.disk.FlushIntent;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.LogPosition;
@@ -12,6 +13,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -41,6 +44,7 @@ final class Machine extends BaseStateMachine {
     private final LogApplier applier;
     private final Supplier<OptionalLong> termLed;
     private final LongConsumer onSnapshot;
+    private final LongConsumer beforeApplying;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-snapshot").daemon().factory());
 
@@ -48,6 +52,7 @@ final class Machine extends BaseStateMachine {
     private volatile long snapshotBytes;
     private volatile boolean usurped;
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+    private Future<?> marking = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
     private Optional<LogEntryProto> voters;
     private OptionalLong announcedTerm = OptionalLong.empty();
@@ -56,8 +61,15 @@ final class Machine extends BaseStateMachine {
      * @param snapshot what the applier has just been restored from
      * @param termLed the term in which this voter leads and has applied all earlier entries
      * @param onSnapshot takes the last index of each new snapshot, once that is durable
+     * @param beforeApplying takes an entry's index before anyone hears of the entry, and may block
      */
-    Machine(Host host, Optional<SnapshotFile> snapshot, Supplier<OptionalLong> termLed, LongConsumer onSnapshot) {
+    Machine(
+            Host host,
+            Optional<SnapshotFile> snapshot,
+            Supplier<OptionalLong> termLed,
+            LongConsumer onSnapshot,
+            LongConsumer beforeApplying) {
+        this.beforeApplying = beforeApplying;
         this.host = host;
         this.snapshot = snapshot;
         this.termLed = termLed;
@@ -105,6 +117,12 @@ final class Machine extends BaseStateMachine {
     @Override
     public void notifyLeaderReady() {
         orDie(this::announceLeadership);
+    }
+
+    @Override
+    public TransactionContext applyTransactionSerial(TransactionContext transaction) {
+        orDie(() -> beforeApplying.accept(transaction.getLogEntry().getIndex()));
+        return transaction;
     }
 
     @Override
@@ -180,9 +198,28 @@ final class Machine extends BaseStateMachine {
         }
     }
 
+    /** Does not wait for the disk. Other voters have these entries too, so the log goes on if the mark cannot be written. */
+    void committedUpTo(long index) {
+        CommitMark mark = host.disk().committed();
+        if (marking.isDone() && !mark.covers(index)) {
+            try {
+                marking = writer.submit(() -> {
+                    mark.raiseTo(index);
+                    return null;
+                });
+            } catch (RejectedExecutionException _) {
+                // Ratis has just closed the log.
+            }
+        }
+    }
+
     @Override
     public CompletableFuture<Void> truncate(long index) {
-        host.disk().logTruncated(index);
+        try {
+            host.disk().logTruncated(index);
+        } catch (IOException e) {
+            host.fatal().accept(e);
+        }
         return CompletableFuture.completedFuture(null);
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.log.raft;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shunt.log.ReplicatedLog;
+import dev.shunt.log.disk.CommitMark;
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.Floor;
@@ -11,6 +12,7 @@ import dev.shunt.log.trust.LogReport;
 import dev.shunt.log.trust.VoterSet;
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -74,7 +76,7 @@ public final class RaftVoter implements AutoCloseable {
         host.disk().prepare(contents, floor.term(), RatisNames.id(self).toString());
         contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
         rpc = new RatisRpc(host);
-        machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind);
+        machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind, this::markIfOnlyCopy);
         server = RaftServer.newBuilder()
                 .setServerId(RatisNames.id(self))
                 .setGroup(RaftGroup.valueOf(RatisNames.GROUP, RatisNames.peers(firstVoters)))
@@ -285,6 +287,7 @@ public final class RaftVoter implements AutoCloseable {
      */
     public void checkLeadership() throws IOException {
         machine.flushedUpTo(division.getRaftLog().getFlushIndex());
+        machine.committedUpTo(division.getRaftLog().getLastCommittedIndex());
         boolean lost = leads() && !voterSet().hasMajorityIn(selfAnd(Replicator::answers));
         checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
         if (checksWithoutMajority == CHECKS_WITHOUT_MAJORITY) {
@@ -329,6 +332,23 @@ public final class RaftVoter implements AutoCloseable {
         long term = info.getCurrentTerm();
         boolean leads = info.isLeaderReady() && isAlive() && info.getCurrentTerm() == term;
         return leads ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
+    /**
+     * Nobody could tell a sole voter that the end of its log is gone. While a move from one voter is not committed, the
+     * second may still lack what the first committed alone.
+     */
+    private void markIfOnlyCopy(long index) {
+        CommitMark mark = host.disk().committed();
+        VoterSet voters = voterSet();
+        if (!mark.covers(index)
+                && (voters.current().size() == 1 || voters.previous().size() == 1)) {
+            try {
+                mark.raiseTo(division.getRaftLog().getLastCommittedIndex());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     /** A leader that was elected during a move goes on sending to the voter that it removed, and could never add it again. */
