@@ -31,9 +31,24 @@ The cluster then waited for ever, though each row was sound somewhere. Replicas 
 - It copies entries in order from one until that fails, and goes on with the next from the same key. It never skips, as a bad block may hide a newer value or a deletion.
 - They may have stopped at different checkpoints, so it then ingests every checkpoint's file since the oldest. Only a verified result at the recorded checkpoint replaces the replica.
 
-If some key lies within a bad block's range in every replica, its value cannot be known, and the files stay untouched. A replica is left out if it cannot be opened,
-or if the disk refuses to read one of its files. `DamageTest` has the first, as expected to fail.
+If some key lies within a bad block's range in every replica, its value cannot be known, and the files stay untouched.
 
 **Tests.** `DamageTest.replicasThatAllHaveBadBlocks…` and `butNotIfTheSameKeysAreBadInAll`.
 
 **Cost.** One endpoint at feature level 2. An attempt needs room for up to five copies of the shard, and one that fails is repeated every 30 s.
+
+## When one of those cannot be opened, or read to its end
+Such a replica was left out, with all its sound blocks. Its table files alone are not enough: they do not show which of them count, or that none is missing, and an older
+value must never stand in for a newer. So the list of files is not guessed from them.
+
+- Each replica keeps a copy of RocksDB's list, and of the entry that names its checkpoint (`SpareManifests`). Only `Salvage` reads them. RocksDB only appends to the list,
+  so a copy that is out of date describes an earlier state in full, and mends all but the last records of the original.
+- A table file that is missing or cannot be opened counts as one bad block over its range of keys. The rest of the replica is used.
+- A page that the disk refuses to read is sent as filler, and so fails its checksum like any bad block.
+- Zeros that began exactly at a record of the list passed for a torn append, and RocksDB **deleted** the files named after them. If a whole record follows, they are now damage.
+
+**Tests.** `DamageTest.aReplicaThatCannotBeOpened…`, the three after it, and `norDoZerosThatBegin…`. The disk's refusal is played by a file that has shrunk.
+Of 73 random histories with compactions, and up to three random harms to each replica, 51 were put together exactly and 22 not at all.
+
+**Cost.** Two small writes for each checkpoint of a replica, neither flushed, and the room for the list once more. Earlier releases ignore both files.
+A replica that loses the list and its copy, or was last opened by an earlier release, is still left out.

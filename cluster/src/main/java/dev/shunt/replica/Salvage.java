@@ -106,7 +106,7 @@ final class Salvage {
         Scratch.Place links = resources.scratch().newPlace();
         try {
             replica.exportDamaged(links.path()).get();
-            return server.offer(links);
+            return server.offerDamaged(links);
         } catch (IOException | ExecutionException e) {
             links.close();
             throw e;
@@ -180,7 +180,7 @@ final class Salvage {
         for (Path folder : folders) {
             try {
                 opened.add(DamagedDatabase.open(resources.rocks(), folder));
-            } catch (StorageException e) {
+            } catch (StorageException | IOException e) {
                 LOG.warn("A damaged replica is of no use: {}", e.getMessage());
             }
         }

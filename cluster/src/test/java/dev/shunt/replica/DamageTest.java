@@ -17,8 +17,11 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.DamagedDatabase;
+import dev.shunt.storage.disk.RocksEnvironment;
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -28,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamageTest {
     private static final int ROWS = 20_000;
@@ -125,6 +128,31 @@ class DamageTest {
         Files.write(manifest, Arrays.copyOf(sound, 20), StandardOpenOption.APPEND);
         rig.start(A);
         assertRows(rig.lead(A), SPACE, 30);
+    }
+
+    /** RocksDB skips the rest of the block in silence, and deletes the files that are named there. */
+    @Test
+    void norDoZerosThatBeginWithARecordOfIt() throws IOException {
+        for (int rows = 0; rows < 100; rows += 10) {
+            rig.write(rows, rows + 10);
+            rig.checkpoint();
+        }
+        rig.stop(A);
+        List<Path> tables = rig.files(A, ".*sst");
+        Path manifest = rig.files(A, "MANIFEST.*").getFirst();
+        byte[] bytes = Files.readAllBytes(manifest);
+        ByteBuffer records = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int at = 0;
+        while (at < bytes.length / 3) {
+            at += 7 + records.getShort(at + 4);
+        }
+        Arrays.fill(bytes, at, at + 512, (byte) 0);
+        Files.write(manifest, bytes);
+
+        rig.start(A);
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+        rig.stop(A);
+        assertThat(tables).allMatch(Files::exists);
     }
 
     @Test
@@ -232,7 +260,6 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail("D3: a replica that cannot be opened gives none of its sound blocks")
     void aReplicaThatCannotBeOpenedStillGivesItsSoundBlocks() throws Exception {
         rig.write(0, ROWS);
         rig.checkpoint(B, C);
@@ -245,6 +272,114 @@ class DamageTest {
         rig.node(A).salvage(List.of(A, B, C));
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
+    }
+
+    /** Only the third has the middle rows. The second of its three files has newer values and deletions, all at the start. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "no CURRENT",
+                "no MANIFEST",
+                "zeros in MANIFEST",
+                "footer",
+                "footer in level 0",
+                "no file",
+                "unreadable"
+            })
+    void whateverKeepsItFromBeingOpenedOrRead(String damage) throws Exception {
+        writeThreeFilesAndDamageTwoReplicas(100, damage.endsWith("level 0"));
+        rig.stop(C);
+        List<Path> tables = rig.files(C, ".*sst");
+        Path manifest = rig.files(C, "MANIFEST.*").getFirst();
+        switch (damage) {
+            case "no CURRENT" -> Files.delete(rig.files(C, "CURRENT").getFirst());
+            case "no MANIFEST" -> Files.delete(manifest);
+            case "zeros in MANIFEST" -> Files.write(manifest, new byte[512], StandardOpenOption.WRITE);
+            case "no file" -> Files.delete(tables.get(1));
+            default -> Rig.flipByte(tables.get(1), Files.size(tables.get(1)) - 1);
+        }
+        rig.start(C);
+        if (damage.equals("unreadable")) {
+            // It has then been offered at its full length.
+            var offers = new AtomicInteger();
+            rig.network.tamperWithReplies(
+                    "replica.remains",
+                    reply -> reply.whenComplete((_, _) -> {
+                        if (offers.incrementAndGet() == 3) {
+                            empty(tables.get(1));
+                        }
+                    }));
+        }
+
+        rig.node(A).salvage(List.of(A, B, C));
+
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
+        assertRows(rig.lead(A), SPACE, ROWS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void butOlderValuesNeverStandInForThoseOfAFileThatIsLost(boolean deleted, boolean inLevelZero) throws Exception {
+        writeThreeFilesAndDamageTwoReplicas(ROWS, inLevelZero);
+        rig.stop(C);
+        Path second = rig.files(C, ".*sst").get(1);
+        if (deleted) {
+            Files.delete(second);
+        } else {
+            Rig.flipByte(second, Files.size(second) - 1);
+        }
+        rig.start(C);
+
+        rig.node(A).salvage(List.of(A, B, C));
+
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+    }
+
+    /** In an environment of its own, as replicas share the cached blocks of files that are the same. */
+    @Test
+    void aReplicaCanTellItsCheckpointThoughTheBlockWithThatIsBad() throws IOException {
+        rig.write(0, 100);
+        rig.checkpoint(C);
+        rig.write(0, 1);
+        rig.checkpoint(C);
+        rig.stop(C);
+        Path newest = rig.files(C, ".*sst").getLast();
+        Rig.flipByte(newest, 10);
+
+        try (var rocks = new RocksEnvironment(folder, 4 << 20, 1);
+                DamagedDatabase damaged = DamagedDatabase.open(rocks, newest.getParent())) {
+            assertThat(damaged.checkpoint()).isEqualTo(rig.recorded);
+        }
+    }
+
+    /** The second file mends every tenth of so many rows. */
+    private void writeThreeFilesAndDamageTwoReplicas(int mended, boolean inLevelZero) throws IOException {
+        rig.write(0, ROWS);
+        for (int row = 0; row < mended; row += 10) {
+            rig.state.put(SPACE, key(row), value(-1));
+        }
+        rig.state.put(SPACE, Arrays.copyOf(key(1), 5), EMPTY);
+        rig.checkpoint(B, C);
+        for (int level = inLevelZero ? 5 : 0; level > 0; level--) {
+            rig.checkpoint(B, C);
+        }
+        for (int row = 0; row < mended; row += 10) {
+            rig.write(row, row + 1);
+        }
+        rig.state.delete(SPACE, Arrays.copyOf(key(1), 5));
+        rig.checkpoint(B, C);
+        rig.write(0, 1);
+        rig.checkpoint(B, C);
+        damageAndFindOut(A);
+        damageAndFindOut(B);
+    }
+
+    private static void empty(Path file) {
+        try {
+            Files.write(file, EMPTY);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Path damageAndFindOut(NodeId node) throws IOException {

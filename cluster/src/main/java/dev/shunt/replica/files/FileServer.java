@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,8 @@ public final class FileServer {
 
     /** An offer that nobody has read for so long was made to a node that has since failed. */
     private static final Duration LEASE = Duration.ofSeconds(60);
+
+    private static final int PAGE_BYTES = 4096;
 
     private final Map<Long, Offered> offers = new ConcurrentHashMap<>();
     private final Map<NodeId, Long> lastReadNanos = new ConcurrentHashMap<>();
@@ -42,6 +45,15 @@ public final class FileServer {
 
     /** Offers the files in a scratch folder, and takes it over. */
     public Offer offer(Scratch.Place folder) throws IOException {
+        return offer(folder, false);
+    }
+
+    /** Serves filler for each page that the disk refuses to read, so it is only for files with checksums of their own. */
+    public Offer offerDamaged(Scratch.Place folder) throws IOException {
+        return offer(folder, true);
+    }
+
+    private Offer offer(Scratch.Place folder, boolean damaged) throws IOException {
         List<Path> paths = Disk.list(folder.path());
         List<Offer.File> files = new ArrayList<>();
         for (Path path : paths) {
@@ -49,7 +61,7 @@ public final class FileServer {
         }
         // Random, so that a download that began before a restart cannot go on with other files.
         long id = ThreadLocalRandom.current().nextLong();
-        offers.put(id, new Offered(folder, paths));
+        offers.put(id, new Offered(folder, paths, damaged));
         return new Offer(id, files);
     }
 
@@ -78,12 +90,29 @@ public final class FileServer {
         byte[] bytes = new byte[read.length()];
         try (RandomAccessFile file =
                 new RandomAccessFile(offered.paths.get(read.file()).toFile(), "r")) {
-            file.seek(read.offset());
-            file.readFully(bytes);
+            if (offered.damaged) {
+                readWhatIsLeft(file, read.offset(), bytes);
+            } else {
+                file.seek(read.offset());
+                file.readFully(bytes);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return new Chunk(bytes, checksum(bytes));
+    }
+
+    private static void readWhatIsLeft(RandomAccessFile file, long offset, byte[] bytes) {
+        for (int from = 0; from < bytes.length; from += PAGE_BYTES) {
+            int to = Math.min(from + PAGE_BYTES, bytes.length);
+            try {
+                file.seek(offset + from);
+                file.readFully(bytes, from, to - from);
+            } catch (IOException _) {
+                // Zeros could pass for an append that a crash tore.
+                Arrays.fill(bytes, from, to, (byte) -1);
+            }
+        }
     }
 
     static int checksum(byte[] bytes) {
@@ -99,11 +128,13 @@ public final class FileServer {
     private static final class Offered {
         final Scratch.Place folder;
         final List<Path> paths;
+        final boolean damaged;
         volatile long lastReadNanos = System.nanoTime();
 
-        Offered(Scratch.Place folder, List<Path> paths) {
+        Offered(Scratch.Place folder, List<Path> paths, boolean damaged) {
             this.folder = folder;
             this.paths = paths;
+            this.damaged = damaged;
         }
     }
 }

@@ -19,14 +19,17 @@ public final class ShardDatabase implements AutoCloseable {
     private final RocksDB database;
     private final DiskFailures failures;
     private final Reclaimer reclaimer;
+    private final SpareManifests spares;
     private final Set<DiskVersion> versions = ConcurrentHashMap.newKeySet();
     private CheckpointManifest manifest;
 
-    private ShardDatabase(RocksDB database, DiskFailures failures, CheckpointManifest manifest) {
+    private ShardDatabase(RocksDB database, DiskFailures failures, CheckpointManifest manifest, Path folder) {
         this.database = database;
         this.failures = failures;
         this.manifest = manifest;
         this.reclaimer = new Reclaimer(database, failures, this::hasVersionBefore);
+        spares = new SpareManifests(folder);
+        spares.keep(manifest, database.getLatestSequenceNumber());
     }
 
     /** Makes an empty database. It is a separate step, so that one that lost its files never opens as empty. */
@@ -49,7 +52,7 @@ public final class ShardDatabase implements AutoCloseable {
             throw failures.of("open", e);
         }
         try {
-            return new ShardDatabase(database, failures, readManifest(database));
+            return new ShardDatabase(database, failures, readManifest(database), folder);
         } catch (RocksDBException e) {
             database.close();
             throw failures.of("read", e);
@@ -92,6 +95,7 @@ public final class ShardDatabase implements AutoCloseable {
         }
         versions.forEach(DiskVersion::stopKeepingIterators);
         reclaimer.afterIngest(before, manifest);
+        spares.keep(manifest, database.getLatestSequenceNumber());
     }
 
     private boolean hasVersionBefore(long checkpoint) {
