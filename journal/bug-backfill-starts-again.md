@@ -43,6 +43,10 @@ after a step had finished (P6, P41). Progress was compared by fill, but a fill h
 and end at different times. `LostRows` now goes by each backfill's own position, which a checkpoint records (`FillProgress.rowsReachedByScan`, level 2).
 `ResumeTest.historyCountsExactlyTheRowsThatTwoBackfillsOfOneSourceReadAgain` and `LostRowsTest` show it.
 
+It takes backfills that it first hears of in one epoch for one pass. But a node named each only once it had counted a row for it, one after the other,
+so a status taken in between made `rows_redone` count that pass twice. No row of a view was affected. Now all are named as they start
+(`ResumedScanTest.backfillsThatShareAPass…`). The race itself was found by reading, and never seen.
+
 **Cost.** While a backfill runs, a write to one of its sources also copies the old entry to the fork. A backfill of over a second writes its shuffled rows
 to all replicas, until it is attached, and the bound on disk has a term for that. Scans stand still for up to a ninth of their time, and there are more checkpoints.
 At feature level 2, `BuildOrder` and `BuildStatus` have one more component, and the space of backfills has a second kind of record. A later release

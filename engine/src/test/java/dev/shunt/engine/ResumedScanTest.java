@@ -22,6 +22,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.ScanId;
 import dev.shunt.testing.EngineRig;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,22 @@ class ResumedScanTest {
                 MAXIMA.id(), MAXIMA.accumulators().getLast().id());
 
         assertThat(rowsReadAgain(MAXIMA, values, ROWS / 10)).isLessThan(ROWS / 4);
+    }
+
+    /** The coordinator takes scans that it hears of apart for two passes, and would count their lost rows twice. */
+    @Test
+    void backfillsThatShareAPassAreReportedTogetherBeforeEitherHasRead() {
+        try (EngineRig rig = EngineRig.inMemory(1, 1, 1)) {
+            rig.write(dataflow(FACTS), each(0, ROWS, id -> row(FACTS, id, id, id)));
+            Dataflow transition = dataflow(
+                    FACTS, sums(3, stored(FACTS), column(1), column(2)), sums(4, stored(FACTS), column(2), column(1)));
+
+            rig.epoch(transition, List.of(), new BuildOrder(rig.status(), 0, PIECE, Map.of()).inRanges(false));
+
+            assertThat(rig.status().ranges().orElseThrow().scans().keySet())
+                    .extracting(ScanId::store)
+                    .contains(3, 4);
+        }
     }
 
     private static long rowsReadAgain(Store live, Source source, int groupRows) {

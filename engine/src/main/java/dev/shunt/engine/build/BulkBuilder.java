@@ -106,7 +106,9 @@ public final class BulkBuilder {
                 .stream()
                 .flatMap(own -> ScanPlan.of(own, stores::get).stream())
                 .toList();
-        // Nor do resumed backfills, as each has its own snapshot and its own points.
+        // Those that share a pass are first reported together, or the rows that it reads again would count for each.
+        plans.forEach(plan -> plan.backfills.forEach(backfill -> backfill.count(plan.fills, new ScanCount(0, 0))));
+        // Resumed backfills share none either, as each has its own snapshot and its own points.
         List<ScanPlan> resumed = started.stream()
                 .filter(backfill -> resuming.contains(backfill.backfill.id()))
                 .flatMap(backfill -> ScanPlan.of(List.of(backfill), stores::get).stream())
