@@ -39,7 +39,19 @@ They had no name, so two of them were still not told apart. Now each takes one a
 **Cost.** One endpoint, and one more form of the greeting, at level 2. Until it has a name, a node starts up to 2 s later if its peers are silent.
 A disk from before the upgrade is copied anew. If too few peers are up when it starts, or there is only one, it is refused until it is restarted or emptied.
 
-**Still open.** Until `upgrade --finish` the folders must stay such that the earlier release can run on them, and join. That release greets with nothing but the cluster's
-name, its shards and its founders, and takes a leader's entries by term and index alone. So no later release can protect a node that runs it, or refuse such a node
-without refusing its own. Nodes of this release could compare their histories of migrations, but those are trimmed, and differ after a vouch. That was not built.
-Nor is a cluster named while one of its nodes is down and not drained. `FoundingDiscoveryTest` has a case that is expected to fail.
+## Before such a cluster is named
+That may take long: it needs `upgrade --finish`, and every node up. But the earlier release did leave one random value in each log. The first migration's token is the graph's id, and
+never changes. A cluster without a migration has no rows.
+
+**Fix.** A node without a name reads that id from its own log before it speaks to anyone (`LoggedGraph`), and adds it to its `Greeting`. Two nodes whose ids differ refuse each other, as two foundings do.
+It counts only once the log has a swap, which shows that it was committed. A node that starts without one takes it when it applies that swap. Nothing is written, so the earlier release can still run on the folder.
+
+**Tests.** The second case of `FoundedAgainIT.aNodeWithTheFolder…`, and `NettyTransportTest.soDoNodesWithoutAName…`.
+
+**Cost.** Until it is named, a node reads its snapshot or the start of its log once more as it starts. The earlier release ignores the longer greeting.
+
+**Still open**, until the cluster is named. `FoundingDiscoveryTest` has the second, as expected to fail.
+- **A node that still runs the earlier release** greets with nothing but the cluster's name, its shards and its founders, and takes a leader's entries by term and index alone.
+  It says the same in both clusters, so no later release can refuse it without refusing its own, nor keep another cluster's node of that release from overwriting it.
+- **A folder with no log, or no swap in it,** has no id. That of a node which never voted holds only a shape, users and replicas, none with anything random of the cluster's.
+  To discard the replicas of all such nodes would lose the shards that no voter holds. To compare them with other nodes' replicas cannot say which is right when two are up, and was not built.

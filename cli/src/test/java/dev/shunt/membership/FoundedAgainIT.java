@@ -15,14 +15,21 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class FoundedAgainIT {
-    @Test
-    void aNodeWithTheFolderOfTheEarlierClusterIsRefused(@TempDir Path folder) throws Exception {
+    /** Without their names, the two differ in the ids of their graphs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeWithTheFolderOfTheEarlierClusterIsRefused(boolean named, @TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, 3)) {
             write(cluster, "earlier");
             cluster.close();
+            if (!named) {
+                stopAndForgetTheName(cluster);
+            }
             Path data = cluster.folderOf(0).getParent();
             Path earlier = Files.move(data, folder.resolve("earlier"));
 
@@ -38,6 +45,9 @@ class FoundedAgainIT {
                         .toList());
             }
             cluster.close();
+            if (!named) {
+                stopAndForgetTheName(cluster);
+            }
             Files.move(cluster.folderOf(2), folder.resolve("lost"));
             Files.move(earlier.resolve("node-2"), cluster.folderOf(2));
             var started = new ArrayList<Process>();

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The answering end of a connection that a peer opened. The peer sends a {@link Hello}, and is told this node's {@link
- * Founding}. Unless that is another cluster's, it sends its own. An earlier release does not, and so counts as unnamed.
+ * Greeting}. Unless that is another cluster's, it sends its own. An earlier release does not, and so counts as unnamed.
  */
 final class Caller implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
@@ -33,7 +33,7 @@ final class Caller implements Connection.Listener {
     private final Services services;
     private final Consumer<NodeId> onArrival;
     private Optional<NodeId> peer = Optional.empty();
-    private Founding theirs = Founding.UNNAMED;
+    private Greeting theirs = Greeting.UNNAMED;
 
     Caller(UUID cluster, FoundingSource founding, NodeId self, Services services, Consumer<NodeId> onArrival) {
         this.cluster = cluster;
@@ -55,11 +55,11 @@ final class Caller implements Connection.Listener {
         if (peer.isEmpty()) {
             greet(connection, message);
         } else if (message.kind() == Message.Kind.HELLO) {
-            theirs = Founding.parse(new String(message.body(), UTF_8));
-            founding.heard(peer.get(), theirs);
+            theirs = Greeting.read(message.body());
+            founding.heard(peer.get(), theirs.founding());
             announceIfAdmitted();
-        } else if (!founding.own().admits(theirs)) {
-            founding.heard(peer.get(), theirs);
+        } else if (!Greeting.of(founding).admits(theirs)) {
+            founding.heard(peer.get(), theirs.founding());
             // Also when this node has learned its founding since the greeting. The peer will dial again.
             connection.close();
         } else if (message.kind() == Message.Kind.ONE_WAY) {
@@ -98,12 +98,12 @@ final class Caller implements Connection.Listener {
         } else {
             peer = Optional.of(hello.from());
             announceIfAdmitted();
-            connection.write(Message.greeting(founding.own()));
+            connection.write(Greeting.of(founding).toMessage());
         }
     }
 
     private void announceIfAdmitted() {
-        if (founding.own().admits(theirs)) {
+        if (Greeting.of(founding).admits(theirs)) {
             onArrival.accept(peer.orElseThrow());
         }
     }

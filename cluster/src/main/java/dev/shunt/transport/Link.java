@@ -54,7 +54,7 @@ final class Link implements Connection.Listener {
     private State state = State.IDLE;
     private Channel channel;
     private Connection connection;
-    private Founding theirs = Founding.UNKNOWN;
+    private Greeting theirs = Greeting.UNKNOWN;
     private int ticksUnheard;
     private int ticksDialing;
     private int ticksOfHope;
@@ -133,7 +133,7 @@ final class Link implements Connection.Listener {
     }
 
     private void enqueue(Message message, CompletableFuture<Void> written) {
-        if (state == State.OPEN && !founding.own().admits(theirs)) {
+        if (state == State.OPEN && !Greeting.of(founding).admits(theirs)) {
             // Both were empty when they met, and this node has since learned its founding.
             hangUp();
         }
@@ -223,7 +223,7 @@ final class Link implements Connection.Listener {
     @Override
     public void received(Connection from, Message message) {
         switch (message.kind()) {
-            case HELLO -> greeted(Founding.parse(new String(message.body(), UTF_8)));
+            case HELLO -> greeted(Greeting.read(message.body()));
             case REFUSAL -> refused(new String(message.body(), UTF_8));
             case REPLY, FAILURE -> {
                 CompletableFuture<Message> reply = awaitingReply.remove(message.call());
@@ -251,14 +251,14 @@ final class Link implements Connection.Listener {
         }
     }
 
-    private void greeted(Founding answer) {
+    private void greeted(Greeting answer) {
         theirs = answer;
-        founding.heard(peer.id(), answer);
-        Founding own = founding.own();
+        founding.heard(peer.id(), answer.founding());
+        Greeting own = Greeting.of(founding);
         if (own.admits(answer)) {
-            connection.write(Message.greeting(own));
+            connection.write(own.toMessage());
             open();
-        } else if (isOfAUsedFolder(own) && isOfAUsedFolder(answer)) {
+        } else if (isOfAUsedFolder(own.founding()) && isOfAUsedFolder(answer.founding())) {
             refused(
                     "the cluster was founded again or has been named since, and one of the two has a folder from before that."
                             + " Start that node with an empty folder");
@@ -267,7 +267,7 @@ final class Link implements Connection.Listener {
             // The peer is told all the same, as the nodes that it knows of may all have been replaced.
             Connection told = connection;
             var written = new CompletableFuture<Void>();
-            told.write(Message.greeting(own), written);
+            told.write(own.toMessage(), written);
             var _ = written.whenCompleteAsync((_, _) -> hangUp(told), loop);
         }
     }

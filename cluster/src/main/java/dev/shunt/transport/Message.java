@@ -1,7 +1,6 @@
 package dev.shunt.transport;
 
 import dev.shunt.codec.Codec;
-import java.nio.charset.StandardCharsets;
 
 /**
  * What crosses a connection.
@@ -38,10 +37,6 @@ record Message(Kind kind, int lane, long call, byte[] body) {
 
     static Message control(Kind kind, byte[] body) {
         return new Message(kind, 0, 0, body);
-    }
-
-    static Message greeting(Founding founding) {
-        return control(Kind.HELLO, founding.text().getBytes(StandardCharsets.UTF_8));
     }
 
     static int laneOf(Endpoint<?, ?> endpoint) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,34 @@ class NettyTransportTest {
         assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
         earlier.set(Founding.parse("known d e"));
         eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+    }
+
+    @Test
+    void soDoNodesWithoutANameOnceTheirGraphsDiffer() {
+        var learned = new AtomicReference<Optional<String>>(Optional.empty());
+        NettyTransport a = start(A, unnamed(() -> Optional.of("one")));
+        NettyTransport b = start(B, unnamed(learned::get));
+        eventually(() -> assertThat(a.call(B, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+        learned.set(Optional.of("another"));
+        assertThatThrownBy(a.call(B, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
+        assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
+        learned.set(Optional.of("one"));
+        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+    }
+
+    private static FoundingSource unnamed(Supplier<Optional<String>> graph) {
+        return new FoundingSource() {
+            @Override
+            public Founding own() {
+                return Founding.UNNAMED;
+            }
+
+            @Override
+            public Optional<String> graph() {
+                return graph.get();
+            }
+        };
     }
 
     @Test

@@ -30,6 +30,7 @@ final class FoundingDiscovery implements FoundingSource {
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
     private volatile Founding own;
+    private volatile Supplier<Optional<String>> graph = Optional::empty;
     private final CompletableFuture<Founding> known = new CompletableFuture<>();
 
     /** {@code save} must have flushed when it returns. */
@@ -49,6 +50,15 @@ final class FoundingDiscovery implements FoundingSource {
     @Override
     public Founding own() {
         return own;
+    }
+
+    @Override
+    public Optional<String> graph() {
+        return graph.get();
+    }
+
+    void learnGraphFrom(Supplier<Optional<String>> source) {
+        graph = source;
     }
 
     @Override

@@ -152,6 +152,8 @@ public final class Node {
                 .start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
+        Optional<String> graphOnDisk = founding.lacksName() ? LoggedGraph.in(folder) : Optional.empty();
+        discovery.learnGraphFrom(() -> graphOnDisk.or(() -> LoggedGraph.of(coordinator.ledger())));
         var log = new RatisLog(
                 folder.log(),
                 transport,

@@ -149,7 +149,7 @@ class FoundingDiscoveryTest {
     }
 
     @Test
-    @ExpectedToFail("D2: until upgrade --finish, two clusters that an earlier release founded are not told apart")
+    @ExpectedToFail("D2: until upgrade --finish, a node with no log is admitted by any cluster that an earlier release founded")
     void twoClustersOfAnEarlierReleaseAreToldApartBeforeTheyAreNamed() {
         Founding ofOne = start("abc", 0, false, Founding.UNNAMED).own();
         Founding ofAnother = start("abc", 1, false, Founding.UNNAMED).own();

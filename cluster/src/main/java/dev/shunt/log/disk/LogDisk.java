@@ -3,8 +3,10 @@ package dev.shunt.log.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import dev.shunt.log.LogApplier;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
@@ -139,6 +142,32 @@ public final class LogDisk {
         flushes.restartAfter(last.index());
         long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
         return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
+    }
+
+    /** Gives the applier what a repair would keep, committed or not, until it has had enough. Changes nothing. */
+    public void replay(LogApplier applier, BooleanSupplier enough) throws IOException {
+        Optional<SnapshotFile> snapshot = snapshots.newestSound(new ArrayList<>());
+        if (snapshot.isPresent()) {
+            try (InputStream state = snapshot.get().openState()) {
+                applier.restore(state);
+            }
+        }
+        if (enough.getAsBoolean()) {
+            return;
+        }
+        LogPosition base = snapshot.map(SnapshotFile::last).orElse(LogPosition.EMPTY);
+        for (LogSegment segment : logThatContinues(base, LogSegment.readAll(segments))) {
+            for (LogEntryProto entry : segment.readEntries()) {
+                if (entry.getIndex() > base.index() && entry.hasStateMachineLogEntry()) {
+                    var _ = applier.apply(
+                            entry.getTerm(),
+                            entry.getStateMachineLogEntry().getLogData().toByteArray());
+                    if (enough.getAsBoolean()) {
+                        return;
+                    }
+                }
+            }
+        }
     }
 
     private static Optional<LogEntryProto> lastVoters(Optional<SnapshotFile> snapshot, List<LogSegment> log) {

@@ -70,6 +70,15 @@ record LogSegment(
         return damaged ? end > index : !entries.isEmpty() && next() - 1 > index;
     }
 
+    List<LogEntryProto> readEntries() throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        var all = new ArrayList<LogEntryProto>();
+        for (int offset = HEADER.length; all.size() < entries.size(); offset = (int) endOfEntryAt(bytes, offset)) {
+            all.add(entryAt(bytes, offset).orElseThrow(() -> new IOException(path + " has changed")));
+        }
+        return all;
+    }
+
     /** Cuts off what is half written or damaged, and flushes what a crash left in the page cache. */
     void settle() throws IOException {
         if (entries.isEmpty()) {
