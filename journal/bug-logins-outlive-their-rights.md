@@ -20,11 +20,13 @@ A `vouch` waits up to two seconds more for nodes that are silent.
 ## When no node that answers knows of the drop
 A vouch needs a majority of the voters, and a change of users was on a majority. So only a survivor whose disk was emptied or put back can hide one.
 
-**An emptied disk** shows. A node now says that it has saved no users, where it gave those of a new cluster. If another node is empty or missing too, no password is
-enough: the operator restarts a node with `--allow-first-password`, which a former admin cannot. Test: `DroppedAdminIT.sheIsStoppedThoughNoSurvivorKnowsOfIt`.
-That restart is the cost. The nodes are now asked at feature level 1 too.
+Take two histories. In one, she is dropped on nodes 0 and 1, node 0 dies, and node 1 is put back. In the other nobody is dropped, and node 0 dies in a power cut.
+The survivors' disks are the same byte for byte, so whatever they decide from them and her password, they decide in both. The second is the ordinary case for a vouch.
+So no fix can leave a password enough for that. At first only an emptied disk, which shows, was held against her.
 
-**Still open: a disk that was put back.** Take two histories. In one, she is dropped on nodes 0 and 1, node 0 dies, and node 1 is put back. In the other nobody is dropped,
-and node 0 dies in a power cut. The survivors' disks are the same byte for byte, so whatever they decide from them and her password, they decide in both.
-The second is the ordinary case for a vouch, which any admin may give. To stop the first, no password could ever be enough for a vouch.
-`DroppedAdminIT` has the case, as expected to fail.
+**Fix.** While any node is missing or has saved no users, `vouch` also needs what a former admin cannot do: the node that takes it must have been started with
+`--allow-vouch`, or `--allow-first-password`. The role is still checked, against the newest users of any node that answers. They are asked at feature level 1 too.
+
+**Tests.** `DroppedAdminIT`. `TwoOfThreeIT` and `WrongVouchIT` now pass the flag.
+
+**Cost.** On a cluster with credentials, nearly every vouch first needs the restart of one survivor. A vouch gives up a lost drop like any other lost entry, so look at the users afterwards.

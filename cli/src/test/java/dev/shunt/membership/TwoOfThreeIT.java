@@ -46,10 +46,10 @@ class TwoOfThreeIT {
 
             cluster.kill(0);
             cluster.kill(1);
-            cluster.start(0);
+            cluster.start(0, "--allow-vouch");
             assertThat(outage().awaiting()).contains("Waiting for node 1");
             assertThat(asFounder("vouch", "--yes").exit()).isEqualTo(3);
-            cluster.start(1);
+            cluster.start(1, "--allow-vouch");
             eventually(() -> assertThat(outage().survivors()).containsExactly(0, 1));
             vouch();
 

@@ -57,7 +57,7 @@ class WrongVouchIT {
     private void goOnFromOldDisks(String history, int one, int other) throws SQLException {
         for (int node : List.of(one, other)) {
             shell("rm -r node-%d && cp -a old-%<d node-%<d".formatted(node));
-            cluster.start(node);
+            cluster.start(node, "--allow-vouch");
         }
         eventually(() -> assertThat(shunt("vouch", "--yes").exit()).isZero());
         cluster.awaitServing(one);

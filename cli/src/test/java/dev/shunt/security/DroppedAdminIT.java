@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An admin is dropped while node 2 is down. Then the others stop too, and she asks node 2 to vouch. */
 @Tag("long")
@@ -70,7 +69,7 @@ class DroppedAdminIT {
 
     @Test
     void aSurvivorThatKnowsOfItStopsHer() {
-        assertThat(vouchOnceBothAreUp()).contains("has been dropped");
+        assertThat(vouchOnceBothAreUp("--allow-vouch")).contains("has been dropped, or has a new password");
     }
 
     @Test
@@ -92,17 +91,15 @@ class DroppedAdminIT {
     }
 
     @Test
-    @ExpectedToFail(
-            "H4: a dropped admin can vouch if every node that knew of that is gone or has an old copy of its disk")
     void andThoughASurvivorHasBeenPutBackToBeforeIt() throws IOException {
         Files.move(folder.resolve("users-before"), folder.resolve("node-1/users"), REPLACE_EXISTING);
         assertThat(vouchOnceBothAreUp()).contains("has been dropped");
     }
 
     /** She is judged before it is asked whether there is anything to vouch for. */
-    private String vouchOnceBothAreUp() {
+    private String vouchOnceBothAreUp(String... options) {
         cluster.start(1);
-        cluster.start(2);
+        cluster.start(2, options);
         eventually(() -> assertThat(callAsHer("diagnose", "{}")).containsPattern("\"survivors\":\\[1"));
         return callAsHer("vouch", "{\"survivors\": []}");
     }

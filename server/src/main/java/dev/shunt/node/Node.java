@@ -184,7 +184,13 @@ public final class Node {
         if (removed.isDone()) {
             return removed;
         }
-        var users = new SavedUsers(gateway, transport, newestShape::get, folder, new ThreadLoop("users"));
+        var users = new SavedUsers(
+                gateway,
+                transport,
+                newestShape::get,
+                folder,
+                new ThreadLoop("users"),
+                settings.allowVouch() || settings.allowFirstPassword());
         new LateNaming(discovery, transport, newestShape::get, new ThreadLoop("naming")).start();
         transport.start();
         var _ = discovery.mayBeginLog().thenAccept(log::start);
@@ -244,7 +250,7 @@ public final class Node {
 
             @Override
             public Users newestAmongNodes() {
-                return users.newestRemembered().withFirstPassword();
+                return users.newestAmongNodes().withFirstPassword();
             }
         };
     }

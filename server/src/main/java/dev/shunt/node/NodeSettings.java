@@ -20,6 +20,7 @@ import java.util.UUID;
  * @param peers the founders and any nodes added since, by number, at least up to this one
  * @param credentials without them nothing is encrypted and user shunt needs no password, so only loopback is allowed
  * @param firstStart whether the cluster is new; at any other time an empty disk is one that has lost its data
+ * @param allowVouch whether an admin may vouch here, though the nodes that are missing may know that it is one no longer
  */
 public record NodeSettings(
         Path folder,
@@ -29,7 +30,8 @@ public record NodeSettings(
         String listenAddress,
         Optional<Credentials> credentials,
         boolean firstStart,
-        boolean allowFirstPassword) {
+        boolean allowFirstPassword,
+        boolean allowVouch) {
     public NodeSettings {
         if (credentials.isEmpty() && !isLoopback(listenAddress)) {
             throw new IllegalArgumentException("listening on " + listenAddress

@@ -39,12 +39,20 @@ final class SavedUsers implements UserSource {
     private final Supplier<ClusterShape> shape;
     private final NodeFolder folder;
     private final EventLoop loop;
+    private final boolean allowsVouch;
     private final Duration startedAt;
     private volatile Optional<Users> saved;
 
     /** {@code loop} may block. */
-    SavedUsers(Gateway gateway, Transport transport, Supplier<ClusterShape> shape, NodeFolder folder, EventLoop loop)
+    SavedUsers(
+            Gateway gateway,
+            Transport transport,
+            Supplier<ClusterShape> shape,
+            NodeFolder folder,
+            EventLoop loop,
+            boolean allowsVouch)
             throws IOException {
+        this.allowsVouch = allowsVouch;
         this.transport = transport;
         this.shape = shape;
         this.gateway = gateway;
@@ -75,23 +83,20 @@ final class SavedUsers implements UserSource {
         gateway.users().confirm(age, patience);
     }
 
-    /** The voters that a vouch needs meet every majority, so one of them has seen each change, unless its disk has gone. */
+    /**
+     * A change of users was on most voters. With one of those gone and another's disk put back, no node that answers knows
+     * of it, and none can tell. Only someone who can start a node is then known to have the right.
+     */
     @Override
     public Users newestAmongNodes() {
         List<Optional<UsersOnDisk>> answers = askAll();
-        boolean emptied = answers.contains(Optional.of(new UsersOnDisk(Optional.empty())));
-        if (emptied && answers.size() - usersIn(answers).size() > 1 && !gateway.isInTouch()) {
+        if (!allowsVouch && usersIn(answers).size() < answers.size() && !gateway.isInTouch()) {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION,
                     "too few nodes have kept their disks to tell whether this user has been dropped;"
-                            + " restart this node with --allow-first-password, and try again");
+                            + " restart %s with --allow-vouch, and try again there".formatted(transport.self()));
         }
         return newestOf(answers);
-    }
-
-    /** For a node that was started so as to let its operator in, whatever the others may have forgotten. */
-    Users newestRemembered() {
-        return newestOf(askAll());
     }
 
     /** A vouch needs survivors that support this, so it is asked at every feature level. */

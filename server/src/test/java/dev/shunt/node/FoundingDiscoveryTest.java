@@ -149,7 +149,8 @@ class FoundingDiscoveryTest {
     }
 
     @Test
-    @ExpectedToFail("D2: until upgrade --finish, a node with no log is admitted by any cluster that an earlier release founded")
+    @ExpectedToFail(
+            "D2: until upgrade --finish, a node with no log is admitted by any cluster that an earlier release founded")
     void twoClustersOfAnEarlierReleaseAreToldApartBeforeTheyAreNamed() {
         Founding ofOne = start("abc", 0, false, Founding.UNNAMED).own();
         Founding ofAnother = start("abc", 1, false, Founding.UNNAMED).own();
@@ -180,6 +181,7 @@ class FoundingDiscoveryTest {
                 "127.0.0.1",
                 Optional.empty(),
                 firstStart,
+                false,
                 false);
         return new FoundingDiscovery(settings, saved, () -> now, _ -> {});
     }

@@ -80,6 +80,12 @@ public final class NodeCommand implements Callable<Integer> {
             description = "For a lost password: on this node, user shunt logs in with the first one in --credentials.")
     private boolean allowFirstPassword;
 
+    @Option(
+            names = "--allow-vouch",
+            description =
+                    "With --credentials: an admin may run `shunt vouch` on this node while others are missing or empty.")
+    private boolean allowVouch;
+
     // The launcher turns these two into options of the JVM, and the node sizes itself from what it finds.
     @SuppressWarnings("unused")
     @Option(
@@ -106,7 +112,15 @@ public final class NodeCommand implements Callable<Integer> {
         var founding = new ClusterShape(
                 cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
         Node.run(new NodeSettings(
-                folder, new NodeId(id), founding, known, listen, credentials(), firstStart, allowFirstPassword));
+                folder,
+                new NodeId(id),
+                founding,
+                known,
+                listen,
+                credentials(),
+                firstStart,
+                allowFirstPassword,
+                allowVouch));
         return Exit.DONE;
     }
 
