@@ -56,7 +56,7 @@ On `larkspur` at 300,000 rows, with more writes than the cores could take, all 1
 
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the
-command line retains the old version, so nothing went away unless an older one was still retained: on a saturated cluster, parcels' 05, 06 and 11 were refused if applied alone.
+command line retains the old version, so nothing went away unless an older one was still retained: by the model's figures for four saturated shards at 60,000 changes a second, parcels' 05, 06 and 11 would have been refused if applied alone.
 
 `FreedUpkeep` now counts the freed state as if it were being added, by the same model and from the same samples, and without what is retained. The rule holds if the new
 state takes over four times that. For the changes of `parcels` and `larkspur` the ratio is at most 1.4. If the freed state reads stores that were not sampled, the change is spared.
