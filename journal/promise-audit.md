@@ -585,7 +585,7 @@ Pauses of 1.1 to 2.7 s for garbage collection came with the loss of a healthy co
 **(ar) Three times `apply` had not ended after 240 s**, as in (al). Two migrations stood at 99% beside one `COPY` after another, and the third was queued. One was then cancelled, which counts against P37 only because
 its `apply` had been given up. A view was set aside for 405 s. In the second run a rebuild still took 197 s, and that view was set aside for 180 s.
 
-**(as) With two of five nodes killed, a view lagged by 17.8 s, and a writer waited 19.7 s.** The new coordinator called itself slow after 2.5 s, by one test of its network, and handed over the lead.
+**(as) With two of five nodes killed, a view lagged by 17.8 s, and a writer waited 19.7 s.** The new coordinator called itself slow in its network after 2.5 s, and handed over the lead.
 That took another election, so the generation that served began 10.5 s after the first kill. A view also lagged by 10.1 s beside a kill and a cut, which was not traced.
 
 **(at) The judge was wrong about P6, here and most likely in (an).** A running sum has two backfills, its state and a test of its rows, and the status adds up their work. They share a pass at first, but resume with one each.
@@ -607,3 +607,9 @@ It counted any rise of `rows_redone` after a view's first backfill had finished.
 | The other 23 records | Held | Held |
 
 `self_check` has four more doctored records, which pass a bound by one row. The new judge caught all 28 in this run's record.
+
+### The probes of lost data, wrong answers, access and large loads
+All 78 were run once at 1c158207, two at a time on four cores. **76 passed:** 21 of 21 for lost data, 39 of 41 for wrong answers, 6 of 6 for access and 10 of 10 for large loads.
+The other two are wrong themselves. Neither copy has been reviewed by anyone else.
+- M4 could not judge, as before: its rebuild ended after 8.2 s. A copy with three times the rows passed.
+- The second probe of K5 **failed** with `DELETE 5`, which is the right answer: its own set-up loads the four keys that it takes to be absent. A copy with keys that are absent got `DELETE 1`, in mid-load.
