@@ -48,5 +48,8 @@ of those are over at once. `CostlyLoadTest.aLoadOfMinutesDoesNotMakeAChangePassA
 
 **Tests.** `CostlyLoadTest`: the cases `...OfOtherTables...`, `aLoadThatComesLater...`, `aBuildThatHasWaited...` and `...WhileAWindowCloses` failed before. `RandomFaultsTest` has a storm whose loads are of one table.
 
+On three nodes, two builds of another table took 3.0 and 3.5 s beside a `COPY` of 44 s, the second after a failover. `mixture` (seed 2869, on a machine with over twice as much work as cores) still broke P5 and P34:
+a rebuild of a view of the loaded table was queued for 130 s and then scanned slowly, and another was queued all that time, as only one stops views at once. Both `apply`s passed the check's 240 s.
+
 **Cost.** A large transaction can wait up to a minute, or again after a failover, and one inside `BEGIN` that has read rows is more likely to meet a conflict then. No format changed, but at level 2 the ledger
 now ends migrations on `PublishInterim`.
