@@ -31,8 +31,14 @@ A pass that would have left the other views fresh is let finish.
 
 **Cost.** Views that would have taken 7 to 10 s are set aside too. The first batch of a pass is smaller. No format changes.
 
+**Two bugs in the fix.** Costly rows often lie together, so 600 of them at the start of 20,000 had ten views set aside for a pass of 3 s. The last batch before a verdict is now drawn evenly from all the rows that
+are left. And time was sampled every 2 ms, so among many readers a cheap one could be charged with a neighbour's turn, and blamed. Once a pass is costly, each turn is now timed by itself.
+`PassForecastTest` has a case for each. They cost one more batch before the verdict, and two readings of the processor's clock for each turn of a costly pass.
+
 **Still open.** The limit is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, or without a known count of rows
 (`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
 The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.
 
 K6's own probe once left another table 10.6 s behind, on three cores of an overloaded machine. At 118a1670 it was 6.7 s on three cores, in one run. Its `COPY` is applied in slices, so the fix above is not the reason.
+A part of a load is sized by the time that the last one took, for at most 2 s. If other work then takes five sixths of the processors, it holds up all other writes for over 10 s
+(`CostlyLoadTest.andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile`). Smaller parts would only move that factor.

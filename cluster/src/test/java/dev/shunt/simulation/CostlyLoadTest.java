@@ -83,6 +83,22 @@ class CostlyLoadTest {
         assertThat(longestWriteUntilSeen(costlyLoad(rows))).isLessThan(Rehearsal.FRESHNESS);
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K6: a part of a load is sized for the processors that the last one had, and other work may take them",
+            withExceptions = AssertionError.class)
+    void andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile() {
+        Duration each = ROW_COST.multipliedBy(3);
+        chargeForRows(each);
+        CommitPoint load = pointOf(client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS / 10)));
+        world.runFor(ofSeconds(6));
+
+        chargeForRows(each.multipliedBy(6));
+
+        assertThat(longestWriteUntilSeen(load)).isLessThan(Rehearsal.FRESHNESS);
+    }
+
     /** A6. */
     @Test
     void cheapLoadsOfOneTableSayNothingOfAnother() {
@@ -731,8 +747,12 @@ class CostlyLoadTest {
     }
 
     private void chargeForRows() {
+        chargeForRows(ROW_COST);
+    }
+
+    private void chargeForRows(Duration each) {
         cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                ? ROW_COST.multipliedBy(
+                ? each.multipliedBy(
                         epoch.writes().stream().mapToLong(Portion::rows).sum())
                 : Duration.ZERO);
     }

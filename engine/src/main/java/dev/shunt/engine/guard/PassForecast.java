@@ -1,7 +1,9 @@
 package dev.shunt.engine.guard;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Foresees how long one store's changes will take to pass through all its readers. Each reader has its own allowance of time, and
@@ -28,6 +30,19 @@ final class PassForecast {
     PassForecast(int rows, Duration limit) {
         rowsLeft = rows;
         limitNanos = limit.toNanos();
+    }
+
+    /** The same rows, beginning with so many that were evenly spread. The others keep their order. */
+    static <T> List<T> withSampleFirst(List<T> rows, int count) {
+        var sample = new ArrayList<T>(rows.size());
+        var others = new ArrayList<T>(rows.size() - count);
+        for (int index = 0; index < rows.size(); index++) {
+            // The middles of equal parts.
+            boolean chosen = sample.size() < count && index == (2L * sample.size() + 1) * rows.size() / (2L * count);
+            (chosen ? sample : others).add(rows.get(index));
+        }
+        sample.addAll(others);
+        return sample;
     }
 
     int nextRows() {

@@ -30,6 +30,9 @@ public final class ShardGuard implements Supervision.Supervisor {
     private boolean interrupted;
     private long spentNanos;
 
+    /** Among many readers one stray sample is enough for a share of the blame. */
+    private boolean timesEachTurn;
+
     /** What some stores have taken on this shard. */
     private final class Share {
         private final List<StoreId> stores;
@@ -60,7 +63,7 @@ public final class ShardGuard implements Supervision.Supervisor {
             stopwatch.resume();
         } else {
             release();
-            chargeTime();
+            endTurn();
         }
         current = shares.computeIfAbsent(stores, Share::new);
         epoch.node.trail().mark(stores, false);
@@ -72,7 +75,7 @@ public final class ShardGuard implements Supervision.Supervisor {
                     work.run();
                 }
             });
-            chargeTime();
+            endTurn();
         } catch (StorageException failure) {
             if (!interrupted) {
                 interrupted = true;
@@ -90,17 +93,27 @@ public final class ShardGuard implements Supervision.Supervisor {
     public <T> void inBatches(List<T> rows, Consumer<List<T>> work) {
         var forecast = new PassForecast(rows.size(), epoch.node.epochTime());
         Map<List<StoreId>, Long> spentBefore = Map.of();
-        for (int start = 0; start < rows.size(); ) {
-            int end = start + forecast.nextRows();
-            long before = spentNanos;
-            work.accept(rows.subList(start, end));
-            forecast.took(spentNanos - before);
-            start = end;
-            if (spentBefore.isEmpty()) {
-                spentBefore = forecast.isCostly() ? spentSince(Map.of()) : spentBefore;
-            } else if (forecast.isTooLong()) {
-                throw epoch.stop(EpochGuard.blame(spentSince(spentBefore)));
+        try {
+            for (List<T> left = rows; !left.isEmpty(); ) {
+                int count = forecast.nextRows();
+                // Rows that lie together are often alike, and say nothing of the rest.
+                boolean suspect = timesEachTurn && forecast.isTooLong();
+                left = suspect ? PassForecast.withSampleFirst(left, count) : left;
+                long before = spentNanos;
+                work.accept(left.subList(0, count));
+                forecast.took(spentNanos - before);
+                left = left.subList(count, left.size());
+                if (suspect && forecast.isTooLong()) {
+                    throw epoch.stop(EpochGuard.blame(spentSince(spentBefore)));
+                }
+                if (!timesEachTurn && forecast.isCostly()) {
+                    timesEachTurn = true;
+                    chargeTime(stopwatch.exactLap());
+                    spentBefore = spentSince(Map.of());
+                }
             }
+        } finally {
+            timesEachTurn = false;
         }
     }
 
@@ -221,8 +234,15 @@ public final class ShardGuard implements Supervision.Supervisor {
         }
     }
 
+    private void endTurn() {
+        chargeTime(timesEachTurn ? stopwatch.exactLap() : stopwatch.lap());
+    }
+
     private void chargeTime() {
-        long nanos = stopwatch.lap();
+        chargeTime(stopwatch.lap());
+    }
+
+    private void chargeTime(long nanos) {
         if (nanos > 0) {
             current.time.add(nanos);
             current.spentNanos += nanos;

@@ -34,13 +34,14 @@ final class Stopwatch {
 
     /** The nanoseconds since the last sample, or 0 if it is too early for another. */
     long lap() {
-        long now = System.nanoTime();
-        if (now - sampledAt < NANOS_BETWEEN_SAMPLES) {
-            return 0;
-        }
+        return System.nanoTime() - sampledAt < NANOS_BETWEEN_SAMPLES ? 0 : exactLap();
+    }
+
+    /** The nanoseconds since the last sample, however recent that is. */
+    long exactLap() {
         long before = used;
         used = meter.processorNanos();
-        sampledAt = now;
+        sampledAt = System.nanoTime();
         return used - before;
     }
 }

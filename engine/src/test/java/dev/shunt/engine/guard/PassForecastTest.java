@@ -1,12 +1,15 @@
 package dev.shunt.engine.guard;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +19,9 @@ class PassForecastTest {
     private static final int ROWS = 20_000;
     private static final StoreId CHEAP = new StoreId(0);
 
+    private final Map<Integer, Integer> given = new HashMap<>();
     private long nanos;
+    private StoreId endsBetweenSamples;
 
     @Test
     void tooManyAreStoppedEarlyAndAllAtOnce() {
@@ -42,6 +47,26 @@ class PassForecastTest {
         assertThat(Duration.ofNanos(nanos)).isGreaterThan(Duration.ofMillis(2_500));
     }
 
+    /** As when a transaction writes long texts and then many short ones. */
+    @Test
+    void norAreHundredsThatComeFirst() {
+        pass(10, row -> row < 600 ? 500 : 0);
+
+        assertThat(Duration.ofNanos(nanos)).isEqualTo(Duration.ofSeconds(3));
+        assertThat(given).isEqualTo(IntStream.range(0, ROWS).boxed().collect(toMap(row -> row, _ -> 1)));
+    }
+
+    /** Turns are shorter than the time between two samples, so a sample can fall into the next view's. */
+    @Test
+    void aCheapViewIsNotBlamedForTheTurnBeforeItsOwn() {
+        endsBetweenSamples = new StoreId(30);
+
+        assertThatThrownBy(() -> pass(30, _ -> 40))
+                .isInstanceOfSatisfying(
+                        StoreFailure.class,
+                        failure -> assertThat(failure.stores()).hasSize(30).doesNotContain(CHEAP));
+    }
+
     private void pass(int costlyViews, IntUnaryOperator microsOfRow) {
         ShardGuard shard = new EpochGuard(
                         WorkLimit.of(ROWS, 0, 1_000_000), NodeLimit.of(1 << 30, ThreadMeter.of(() -> nanos, () -> 0)))
@@ -54,10 +79,16 @@ class PassForecastTest {
                     for (StoreId view : views) {
                         shard.run(List.of(view), () -> {
                             shard.expectRows(batch.size());
-                            if (!view.equals(CHEAP)) {
-                                spend(batch.stream()
-                                        .mapToLong(microsOfRow::applyAsInt)
-                                        .sum());
+                            if (view.equals(CHEAP)) {
+                                batch.forEach(row -> given.merge(row, 1, Integer::sum));
+                            } else {
+                                nanos += 1_000
+                                        * batch.stream()
+                                                .mapToLong(microsOfRow::applyAsInt)
+                                                .sum();
+                            }
+                            if (!view.equals(endsBetweenSamples)) {
+                                awaitSample();
                             }
                         });
                     }
@@ -65,8 +96,7 @@ class PassForecastTest {
     }
 
     /** The meter is read only once the wall clock has moved on. */
-    private void spend(long micros) {
-        nanos += micros * 1_000;
+    private static void awaitSample() {
         for (long start = System.nanoTime(); System.nanoTime() - start < 2_000_000; ) {
             Thread.onSpinWait();
         }
