@@ -125,6 +125,14 @@ class HostileReadersIT {
         assertThat(outcome("SELECT 1 FROM wide")).isEqualTo("ok");
     }
 
+    /** Each compiles to half a megabyte. */
+    @Test
+    void manyLargeRegularExpressionsAreAnswered() {
+        assertThat(outcome("SELECT 1 FROM t WHERE id = 1 AND true IN (%s)"
+                        .formatted(list(1_500, "id::text ~ '(%da{90}){99}'"))))
+                .isEqualTo("ok");
+    }
+
     @Test
     void hoardedStatementsFailAndSmallOnesStillRun() throws SQLException {
         String large = "SELECT 1 FROM t WHERE id + %d IN (" + "1,".repeat(20_000) + "1)";

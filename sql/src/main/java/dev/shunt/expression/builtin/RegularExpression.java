@@ -32,14 +32,17 @@ public final class RegularExpression {
     private final String source;
     private final boolean global;
     private final boolean ignoreCase;
-    private final Pattern pattern;
+    private final long items;
 
-    /** Null where PostgreSQL would choose another match than RE2 can. */
-    private final Pattern forExtent;
+    /** Null while {@link CompiledPatterns} has no room for them. */
+    private volatile Programs programs;
+
+    /** {@code forExtent} is null where PostgreSQL would choose another match than RE2 can. */
+    private record Programs(Pattern pattern, Pattern forExtent) {}
 
     /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
     public RegularExpression(String source, String flags) {
-        RegularExpressionSize.check(source);
+        items = RegularExpressionSize.check(source);
         if (!flags.matches("[bceimnpqstwxg]*")) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "invalid regular expression option in \"" + flags + "\"");
@@ -54,8 +57,26 @@ public final class RegularExpression {
                 || FOREIGN.matcher(source.replace("\\\\", "_")).find()) {
             throw unsupported();
         }
+        compile();
+    }
+
+    void forgetPrograms() {
+        programs = null;
+    }
+
+    private Programs programs() {
+        Programs known = programs;
+        if (known != null) {
+            return known;
+        }
+        Supervision.check();
+        return compile();
+    }
+
+    private Programs compile() {
         String spelled = TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
+        Pattern pattern;
         try {
             pattern = Pattern.compile(spelled, options | Pattern.LONGEST_MATCH);
         } catch (PatternSyntaxException invalid) {
@@ -69,7 +90,11 @@ public final class RegularExpression {
                 .map(token -> token.group(2) != null)
                 .toList();
         boolean longest = lazy.isEmpty() || !lazy.getFirst() || (source.endsWith("$") && !source.endsWith("\\$"));
-        forExtent = longest ? pattern : lazy.contains(false) ? null : Pattern.compile(spelled, options);
+        var compiled = new Programs(
+                pattern, longest ? pattern : lazy.contains(false) ? null : Pattern.compile(spelled, options));
+        programs = compiled;
+        CompiledPatterns.OF_THIS_HEAP.add(this, longest ? items : 2 * items);
+        return compiled;
     }
 
     /** RE2's own class of spaces lacks the vertical tab. */
@@ -95,7 +120,7 @@ public final class RegularExpression {
     }
 
     public boolean occursIn(String text) {
-        return pattern.matcher(subject(text)).find();
+        return programs().pattern.matcher(subject(text)).find();
     }
 
     /** RE2 takes the long s and the Kelvin sign for cases of ASCII's letters. They are hidden from it, and all else keeps its place. */
@@ -209,6 +234,7 @@ public final class RegularExpression {
     }
 
     private Matches matcher(String text) {
+        Pattern forExtent = programs().forExtent;
         if (forExtent == null) {
             throw unsupported();
         }

@@ -18,7 +18,8 @@ final class RegularExpressionSize {
 
     private RegularExpressionSize() {}
 
-    static void check(String source) {
+    /** Gives the number of items, with repeats written out. */
+    static long check(String source) {
         require(source.length() <= MAX_ITEMS);
         Deque<Long> beforeGroups = new ArrayDeque<>();
         long items = 0;
@@ -39,6 +40,7 @@ final class RegularExpressionSize {
             }
             require(items <= MAX_ITEMS && beforeGroups.size() <= MAX_DEPTH);
         }
+        return items;
     }
 
     private static void require(boolean small) {
