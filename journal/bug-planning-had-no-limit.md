@@ -25,3 +25,24 @@ A narrower search would lay out live graphs differently.
 An `apply` of 3.5 MB, with a list of 1,750,000 values, killed a coordinator of 1 GB before any planning began. `PlanningAllowance` now counts a request's tokens first, without keeping them,
 and refuses more than one for each 400 bytes of heap. That is 1.26 million on such a node, where 1.2 million were seen to pass. A graph that is no larger than the live one is always let in, so views can still be dropped.
 The tests are `HostileReadersIT.soIsAHugeGraph` and a case of `PlanningAllowanceTest`. A backup of a larger graph needs larger nodes, and the refusal says so.
+
+## Nor had the graph that edits add up to
+**How it showed.** That limit is on one request. Six edits of 200,000 tokens each killed a coordinator of 1 GB, and so did replacing one view of 600,000. A live token kept about 350 bytes of the heap, and one that was replaced again and again 1,200.
+
+**Fix.** `PlanningAllowance.requireRoomToKeep` counts the live tokens once, and those of new definitions four times, with those of running migrations. It refuses more than one for each 600 bytes of heap, which is 840,000 on such a node.
+Loading a live graph is never judged. A cluster's first views are spared, so a restore is too, and so are drops, and small edits that leave the graph no longer.
+
+**Tests.** Three cases of `PlanningAllowanceTest`.
+
+**Cost.** A graph that is over the limit already cannot grow until its nodes have more memory. The figures are those of long lists, and other text may need less.
+
+## Nor had binding
+**How it showed.** A `plan` of 12 kB killed a coordinator of 1 GB: 300 columns with `DEFAULT repeat('a', 1900000)`. So did 3,000 views of `SELECT *` over 1,600 columns, and one literal of an array or a JSONB with millions of parts.
+With 57 MB of defaults, or 960,000 columns, the graph went live, and the next statement killed the node.
+
+**Fix.** What binding keeps counts against the planning allowance (`BoundSize`): what constants reserve, as they do in a query, 200 bytes for a column, and four times a default. On such a node that allows 30 MB of defaults,
+or 630,000 columns; 480,000 were seen to work. Loading a live graph is not judged, and nor is a change that only drops.
+
+**Test.** `PlanningAllowanceTest.soIsTheBindingOfConstantsAndStars`.
+
+**Cost.** A graph that is over this limit already can only be cut down, and its backup needs nodes with more memory. The refusal says so.

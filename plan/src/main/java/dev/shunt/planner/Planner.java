@@ -7,6 +7,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.clock.ClockedGraph;
+import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
@@ -75,7 +76,8 @@ public final class Planner {
         boolean sameText = desired.equals(live.sources());
         // A full refresh of the same text brings up to date what another release has planned.
         if (!sameText || options.fullRefresh()) {
-            var graph = new ClockedGraph(reader.read(desired), desired, live.catalog(), Instant.now());
+            Graph bound = PlanningLimit.bind(onBound -> reader.read(desired, onBound));
+            var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
                     graph,
                     planned -> new Planning(

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * Reads and checks a graph's files. An instance remembers the graph that it last read, and is safe from any thread. A
@@ -47,7 +48,12 @@ public final class GraphReader {
     }
 
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
-    public synchronized Graph read(List<SourceFile> files) {
+    public Graph read(List<SourceFile> files) {
+        return read(files, _ -> {});
+    }
+
+    /** {@code onBound} is told about how many bytes of a node's heap each view's columns will take, and each column of a table. */
+    public synchronized Graph read(List<SourceFile> files, LongConsumer onBound) {
         var errors = new GraphErrors();
         List<Declaration> declarations = DependencyOrder.of(parse(files, errors), errors::add);
         Zone zone = zoneOf(declarations, errors);
@@ -59,7 +65,7 @@ public final class GraphReader {
         for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
                 case Definition.Table table ->
-                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table))
+                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, onBound))
                             .ifPresent(bound -> {
                                 tables.add(bound);
                                 schema.add(bound);
@@ -68,6 +74,8 @@ public final class GraphReader {
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view, zone);
                     bind(declaration, view, context, schema, errors).ifPresent(bound -> {
+                        onBound.accept(DefinitionBinder.BYTES_PER_COLUMN
+                                * bound.fields().size());
                         views.add(bound);
                         schema.add(bound);
                         stillBound.put(context, bound);

@@ -28,6 +28,12 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     /** For its syntax tree and its bound form. */
     private static final long BYTES_PER_TOKEN = 100;
 
+    /** Of this allowance, which is a quarter of the heap. A live token was seen to keep 350 bytes, and the data needs room too. */
+    private static final long BYTES_PER_LIVE_TOKEN = 150;
+
+    /** A new definition is in the request, the plan and the history too, and the one that it replaces is retained. */
+    private static final int COPIES_OF_A_NEW_TOKEN = 4;
+
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Duration TIME = Duration.ofMinutes(1);
     private static final Duration TIME_FOR_EACH_VIEW = Duration.ofMillis(250);
@@ -59,11 +65,7 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     /** Throws a {@link Refusal} if these texts are too large even to be parsed, unless the live graph is as large. */
     void requireRoomToParse(Stream<String> texts, GraphVersion live) {
         long tokens = texts.mapToLong(PlanningAllowance::tokensIn).sum();
-        if (tokens > bytes / BYTES_PER_TOKEN
-                && tokens
-                        > live.sources().stream()
-                                .mapToLong(file -> tokensIn(file.text()))
-                                .sum()) {
+        if (tokens > bytes / BYTES_PER_TOKEN && tokens > tokensIn(live)) {
             throw new Refusal(String.format(
                     Locale.ROOT,
                     "The definitions have %,d words, values and signs, and the coordinator has memory for %,d."
@@ -71,6 +73,40 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
                     tokens,
                     bytes / BYTES_PER_TOKEN));
         }
+    }
+
+    /**
+     * Throws a {@link Refusal} if a node could not hold the live graph beside these edits and the running ones. A restore is spared,
+     * and so is a small edit that leaves the graph no longer, so that whatever has been let in comes back and can be mended.
+     */
+    void requireRoomToKeep(GraphVersion live, List<DefinitionEdit> edits, List<DefinitionEdit> running) {
+        long kept = tokensIn(live);
+        long added = tokensIn(edits, DefinitionEdit::sqlAfter);
+        long growth = added - tokensIn(edits, DefinitionEdit::sqlBefore);
+        long needed = kept + COPIES_OF_A_NEW_TOKEN * (added + tokensIn(running, DefinitionEdit::sqlAfter));
+        long most = bytes / BYTES_PER_LIVE_TOKEN;
+        boolean restores = live.views().isEmpty() && kept + growth <= bytes / BYTES_PER_TOKEN;
+        boolean mends = added <= most / 50 && growth <= 0;
+        if (needed > most && !restores && !mends) {
+            throw new Refusal(String.format(
+                    Locale.ROOT,
+                    "The live and the new definitions count as %,d words, values and signs, and the coordinator has memory for %,d."
+                            + " Apply the change in parts, move long lists of values into tables, or give the nodes more --memory."
+                            + " Nothing was changed.",
+                    needed,
+                    most));
+        }
+    }
+
+    private static long tokensIn(GraphVersion graph) {
+        return graph.sources().stream().mapToLong(file -> tokensIn(file.text())).sum();
+    }
+
+    private static long tokensIn(List<DefinitionEdit> edits, Function<DefinitionEdit, Optional<String>> side) {
+        return edits.stream()
+                .flatMap(edit -> side.apply(edit).stream())
+                .mapToLong(PlanningAllowance::tokensIn)
+                .sum();
     }
 
     private static long tokensIn(String text) {
@@ -99,6 +135,7 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     private static Refusal refusal(String limit) {
         return new Refusal("""
                 Planning this change takes over %s. That comes of a view with dozens of subqueries or joins, \
-                its own or those of the views that it reads. Use fewer, or apply the change in parts. Nothing was changed.""".formatted(limit));
+                its own or those of the views that it reads, or of huge constants or very many columns. Use fewer, \
+                apply the change in parts, or give the nodes more --memory. Nothing was changed.""".formatted(limit));
     }
 }

@@ -49,6 +49,10 @@ final class RequestPlanner {
                 Optional.of(folder).filter(_ -> !request.sources().isEmpty()),
                 requested,
                 new Authorship(journal.wentLive(), nowMillis));
+        List<DefinitionEdit> running = journal.running().stream()
+                .flatMap(other -> other.migration().edits().stream())
+                .toList();
+        PlanningAllowance.OF_THIS_PROCESS.requireRoomToKeep(live, merge.edits(), running);
         Plan plan = PlanningAllowance.OF_THIS_PROCESS.plan(live, merge.edits(), () -> plan(journal, merge, request));
         if (!request.allowMassDrop()) {
             MassDrop.check(live, plan.next());

@@ -10,6 +10,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
+import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlanningAllowanceTest {
@@ -40,6 +43,25 @@ class PlanningAllowanceTest {
                 .hasMessageContaining("over 1 MB");
     }
 
+    static Stream<String> textsThatSwell() {
+        return Stream.of(
+                "CREATE TABLE u (id INT PRIMARY KEY, %s);"
+                        .formatted(each(4, "c%d TEXT DEFAULT repeat('x', 100000)", ",")),
+                each(4, "CREATE TABLE u%d (id INT PRIMARY KEY, c TEXT DEFAULT '" + "x".repeat(100_000) + "');", ""),
+                "CREATE VIEW v AS SELECT id FROM t WHERE a IN (%s);".formatted(each(60, "1%de20000", ",")),
+                "CREATE VIEW v AS SELECT id FROM t WHERE a = ANY ('{%s1}'::INT[]);".formatted("1,".repeat(30_000)),
+                "CREATE TABLE u (%s);".formatted(each(200, "c%d INT", ","))
+                        + each(40, "CREATE VIEW v%d AS SELECT * FROM u;", ""));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("textsThatSwell")
+    void soIsTheBindingOfConstantsAndStars(String definitions) {
+        assertThatThrownBy(() -> apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), SMALL + definitions))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("over 1 MB");
+    }
+
     @Test
     void andOnceItHasTakenAMinute() {
         apply(AMPLE, SMALL);
@@ -48,6 +70,17 @@ class PlanningAllowanceTest {
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("over 60 s");
         assertThat(apply(AMPLE, SMALL + subqueries(2)).views()).containsOnlyKeys("small", "large");
+    }
+
+    /** A restore takes rows of a sixteenth of the heap, and defaults may have made them. */
+    @Test
+    void aDefaultCountsForWhatItIsAndNotForWhatMadeIt() {
+        String columns = each(12, "c%d TEXT DEFAULT upper(repeat('x', 20000))", ",");
+
+        assertThat(apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), SMALL + "CREATE TABLE u (" + columns + ");")
+                        .catalog()
+                        .tables())
+                .containsKey("u");
     }
 
     @Test
@@ -68,6 +101,41 @@ class PlanningAllowanceTest {
 
         apply(AMPLE, list);
         small.requireRoomToParse(Stream.of(list), live);
+    }
+
+    @Test
+    void editsThatEachFitCannotGrowAGraphBeyondTheHeap() {
+        String graph = SMALL + listed("one", 1_000) + listed("two", 1_000);
+        apply(AMPLE, SMALL + listed("one", 1_000));
+        requireRoomFor(graph, List.of());
+        apply(AMPLE, graph);
+
+        assertThatThrownBy(() -> requireRoomFor(graph + listed("three", 1_000), List.of()))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("memory for 11,000.");
+    }
+
+    @Test
+    void norCanEditsThatRunSideBySide() {
+        apply(AMPLE, SMALL);
+        List<DefinitionEdit> running = editsTo(SMALL + listed("one", 1_000));
+
+        assertThatThrownBy(() -> requireRoomFor(SMALL + listed("two", 1_000), running))
+                .isInstanceOf(Refusal.class);
+    }
+
+    /** A larger node or an earlier release may have let it in. */
+    @Test
+    void aGraphThatIsOverThatLimitCanBeRestoredMendedAndCutDownButNotWrittenAnew() {
+        String large = listed("large", 7_000);
+        requireRoomFor(SMALL + large, List.of());
+        apply(AMPLE, SMALL + large);
+
+        requireRoomFor(SMALL.replace("count(*)", "max(a)") + large, List.of());
+        requireRoomFor(SMALL, List.of());
+        requireRoomFor(SMALL + listed("large", 100), List.of());
+        assertThatThrownBy(() -> requireRoomFor(SMALL + listed("large", 6_999), List.of()))
+                .isInstanceOf(Refusal.class);
     }
 
     @Test
@@ -100,6 +168,22 @@ class PlanningAllowanceTest {
                         .insteadOf(claiming, planner, live, other -> plan(other, SMALL + subqueries(4))))
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("over 60 s");
+    }
+
+    private void requireRoomFor(String graph, List<DefinitionEdit> running) {
+        new PlanningAllowance(1_650_000, ThreadMeter.NONE).requireRoomToKeep(live, editsTo(graph), running);
+    }
+
+    private List<DefinitionEdit> editsTo(String graph) {
+        return new GraphText(live.sources()).editsTo(new GraphText(List.of(new SourceFile("graph.sql", graph))));
+    }
+
+    private static String each(int count, String format, String separator) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(separator));
+    }
+
+    private static String listed(String name, int values) {
+        return "CREATE VIEW %s AS SELECT id FROM t WHERE id IN (%s0);".formatted(name, "1,".repeat(values));
     }
 
     private static PlanningAllowance withChecksEvery(Duration time) {

@@ -1,5 +1,7 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.value.Supervision;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -26,6 +28,15 @@ public final class PlanningLimit {
         if (CURRENT.isBound()) {
             CURRENT.get().keptBytes += bytes;
         }
+    }
+
+    /** Has the limit judge what binding a graph keeps. {@code binding} must tell of each definition's bytes. */
+    public static <T> T bind(Function<LongConsumer, T> binding) {
+        if (!CURRENT.isBound()) {
+            return binding.apply(_ -> {});
+        }
+        var size = new BoundSize(CURRENT.get().check);
+        return Supervision.call(size, () -> binding.apply(size::definitionKeeps));
     }
 
     /** All earlier searches have been let go. */
