@@ -9,7 +9,6 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
-import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.World;
@@ -88,15 +87,19 @@ final class RandomRun {
 
     /** Most of the loads are of a table that few migrations read, so that those are built, held and swapped in mid-load. */
     static World withLongLoadsOfOneTable(long seed) {
-        return withLongLoads(seed, seed % 5 == 0, Traffic::alsoLoadCustomers);
+        return withLongLoads(seed, seed % 5 == 0, run -> run.cluster.traffic.alsoLoadCustomers());
     }
 
     /** Most of the loads are blind, so that other writes of their keys go ahead of them. */
     static World withLongCopies(long seed) {
-        return withLongLoads(seed, seed % 5 == 0, isAtFirstLevel(seed) ? _ -> {} : Traffic::alsoCopy);
+        return withLongLoads(seed, seed % 5 == 0, run -> {
+            if (!isAtFirstLevel(seed)) {
+                run.afterSetUp = run.cluster.traffic::alsoCopy;
+            }
+        });
     }
 
-    private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<Traffic> moreLoads) {
+    private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<RandomRun> moreLoads) {
         var world = new World(seed);
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
@@ -106,7 +109,7 @@ final class RandomRun {
                 seed % 2 == 0,
                 seed % 3 == 0,
                 writesAreLoads);
-        run.afterSetUp = () -> moreLoads.accept(run.cluster.traffic);
+        moreLoads.accept(run);
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
         run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
