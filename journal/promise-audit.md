@@ -578,8 +578,8 @@ Pauses of 1.1 to 2.7 s for garbage collection came with the loss of a healthy co
 
 **(aq) On starved cores, `mixture` recovered slowly.** A JVM took 6 to 8 s there to log its first line.
 - After the last kill of all, the three nodes had no coordinator for 72 s from when the last served SQL, and the cluster was not healthy after 120 s. The term rose only by two, and nothing was logged.
-  **No cause was found.** In the second run such elections took 4 and 6 s.
-- After the first kill of all, the status said healthy 8 s before any read was answered, and 16 s before a write was acknowledged. A follower was killed in between. `healthy` does not wait for a new generation's first publication.
+  **No cause was found** then; [it was later](bug-no-coordinator-after-a-restart.md). In the second run such elections took 4 and 6 s.
+- After the first kill of all, the status said healthy 8 s before any read was answered, and 16 s before a write was acknowledged. A follower was killed in between. That is [mended](bug-no-coordinator-after-a-restart.md).
 - Beside a `COPY`, a rebuild and a node that was catching up, views lagged by 17.3 s, and a transaction on the counter waited 17.5 s.
 
 **(ar) Three times `apply` had not ended after 240 s**, as in (al). Two migrations stood at 99% beside one `COPY` after another, and the third was queued. One was then cancelled, which counts against P37 only because
@@ -610,6 +610,27 @@ It counted any rise of `rows_redone` after a view's first backfill had finished.
 
 ### The probes of lost data, wrong answers, access and large loads
 All 78 were run once at 1c158207, two at a time on four cores. **76 passed:** 21 of 21 for lost data, 39 of 41 for wrong answers, 6 of 6 for access and 10 of 10 for large loads.
-The other two are wrong themselves. Neither copy has been reviewed by anyone else.
+The other two are wrong themselves. Both copies are reviewed below.
 - M4 could not judge, as before: its rebuild ended after 8.2 s. A copy with three times the rows passed.
 - The second probe of K5 **failed** with `DELETE 5`, which is the right answer: its own set-up loads the four keys that it takes to be absent. A copy with keys that are absent got `DELETE 1`, in mid-load.
+
+## 2027-01-05: changed tests, reviewed by someone who did not change them
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The check of P6 (5a1f150c) | Yes, for a running sum: in three records it read on after its checksum view had begun. | **No, so it was tightened**; see below. |
+| The probe of M4, with three times the rows | It could not judge, as its rebuild ended too soon. | Yes. Nothing else differs, and it fails at 40f579d, listing every truck. |
+| The second probe of K5, with other keys | Yes. Its set-up loads the keys from -160,000 to -60,001, four of which it took to be absent. | Yes. It fails at 40f579d, with `DELETE 5` and the warning. |
+| `KnownMigrationBugsTest` (d59d7ad0) | Yes, it required a scan to start again. | Stricter: 1,300 rows in all, where it allowed as many after the crash. The deleted case has an exact successor in `ResumeTest`. |
+| `aMigrationDoesNotBeginAgainBeyondItsLimitOnDisk` (4bd817bc) | Yes, it required that an admitted migration be abandoned on an estimate. | Yes. The same set-up must now end as done, and the audit lost its exception for it. |
+| `SpeedTest` (4bd817bc) | Its estimate had a bound of 0 on disk, which `late` now reads. | Yes. No assertion changed, and there is one more. |
+| `EventDrivenGateway` | No. It follows the real gateway. | Yes. It asserts nothing. |
+| `RandomRun` | No. It gained kinds of run, and one gained holds. | Yes, but 9655fa81 began the loads of `withLongLoadsOfOneTable` later. That is undone, and the same seeds pass. |
+
+**The check of P6 let two doctored records pass, which the old one caught.**
+- Its 15 s are more than most of these scans take, so a scan that was saved every second could start again from nothing. The bound is now 2 s more than the longest that
+  the view's saved rows stood still before the loss, and still at most 15 s.
+- Its exceptions held for every kind of view. Only a running sum has a second backfill: no ranking, `lag` or grouping read on in any record. They now hold for that alone.
+
+`self_check` has both records, and catches all 30. `storm` and the doctored `pauses` are judged as in the table above.
+Neither the old nor the new check sees ranges that are redone before a view's first backfill has finished. `ResumeTest` does.

@@ -13,6 +13,7 @@ final class Ledger implements LogApplier {
     static final long POISON = -1;
 
     private final List<Long> numbers = new ArrayList<>();
+    private int entriesApplied;
     private volatile boolean leads;
     private volatile long term;
 
@@ -26,6 +27,11 @@ final class Ledger implements LogApplier {
 
     synchronized List<Long> numbers() {
         return List.copyOf(numbers);
+    }
+
+    /** Without those that came in a snapshot. */
+    synchronized int entriesApplied() {
+        return entriesApplied;
     }
 
     boolean leads() {
@@ -47,6 +53,7 @@ final class Ledger implements LogApplier {
             throw new IllegalStateException("poisoned");
         }
         numbers.add(number);
+        entriesApplied++;
         return ByteBuffer.allocate(Integer.BYTES).putInt(numbers.size() - 1).array();
     }
 

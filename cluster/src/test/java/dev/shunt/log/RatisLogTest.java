@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RatisLogTest {
@@ -35,6 +36,22 @@ class RatisLogTest {
 
             rig.start(0);
             rig.assertHealthy(0);
+        }
+    }
+
+    /** Entries are counted, as the time that they take depends on the machine. All of these were applied before the restart. */
+    @Test
+    @ExpectedToFail(
+            "After a restart of all, nobody coordinates until the leader has replayed its log since the last snapshot")
+    void aRestartOfAllDoesNotWaitForAReplayOfTheWholeLog() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.write(1_200, 20);
+            rig.assertHealthy(0, 1, 2);
+            rig.stop(0, 1, 2);
+
+            rig.start(0, 1, 2);
+
+            assertThat(rig.ledger(rig.leader()).entriesApplied()).isLessThan(1_000);
         }
     }
 

@@ -358,6 +358,28 @@ class CostlyLoadTest {
                 .isEmpty();
     }
 
+    /** The replay first publishes the point before the load, which no read may use, as it lacks the write after that. */
+    @Test
+    void aClusterThatRestartsInALoadIsNotHealthyBeforeItAnswersReads() {
+        chargeForRows();
+        await(client().write(basis, orders(FIRST_KEY / 2, 100)));
+        costlyLoad(2 * ALWAYS_LARGE_ROWS);
+        await(client().write(basis, List.of(put("customers", 1, 1))));
+        cluster.nodes().forEach(cluster::crash);
+        cluster.nodes().forEach(cluster::revive);
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                        && epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0)
+                ? ofSeconds(8)
+                : Duration.ZERO);
+
+        for (int tries = 0; !await(cluster.operator.status()).healthy(); tries++) {
+            assertThat(tries).as("tenths of a second without health").isLessThan(600);
+            world.runFor(ofMillis(100));
+        }
+
+        awaitAtOnce(client().gateway().pin(FindFrontier.latest(CommitPoint.START, false)));
+    }
+
     /** One long load stands for many, as leaders move between two only if a checkpoint happens to fall there. */
     @Test
     void aRestartedNodeLeadsAgainThoughLargeLoadsGoOn() {

@@ -78,6 +78,7 @@ final class StatusReporter {
                         .allMatch(placed -> placed.size() == term.shape().replicaCount())
                 && !isStuck(lagSeconds)
                 && generations.isServing()
+                && term.ledger().latest().point().covers(generations.servesFrom())
                 && generations.isBalanced();
         Publication readable = term.ledger().readable();
         return new Status(
