@@ -58,6 +58,9 @@ planned anew on upgrade. The drawn views have 11% more stores. A guard in the `S
 
 **Fix.**
 - To narrow a table by an inequality would be a product. `UnaskedFailures` sends only the rows on which a condition fails through a semi join with the outer values.
+  At first those included the rows that `kind = 'number' AND ...` keeps from a cast, and subqueries that find their rows by a key. One new outer row then touched 614 to 1,232 entries
+  beside 600 such rows, where it had touched 11 to 26. Now the table's own conditions come first, and a subquery with a key is not guarded by an inequality (`anOuterRowDoesNotMeetAllRowsThatWouldFail`).
+  In one without a key, which is a product anyway, each outer row still meets the failing rows that only a join drops.
 - An aggregate that only a condition on the outer row ties to it is computed on demand, within its `CASE` too.
 - After a comma, a `LATERAL` subquery is guarded by the joined rows if it reads those anyway, as an aggregate does. Otherwise by the table that its values come from.
   A `WHERE` that can fail guards it too, and lets the rows through on which it fails.
@@ -72,6 +75,7 @@ them again while they are read; one that also uses the time is stopped meanwhile
 Judged by their form, seven of those 14 are an `EXISTS` of which PostgreSQL makes a join, and there [its plan decides](bug-one-failure-hid-another.md#where-the-two-still-differ). In four it takes the conditions of a `WHERE`,
 or a condition and a join, in another order. The rest are among these kinds, each of which has a test that is expected to fail:
 - **No equality.** The groups and further subqueries of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
+  Also a table that only an inequality ties, beside one that has a key: its guard would make a product.
   Which of its rows would fail is not known from their own columns.
 - **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md).
   To follow it, a store would have to look at all outer rows each second, or keep them on one shard for the day that a row fails.

@@ -15,8 +15,16 @@ Of 38 views that answered where it always failed, 6 did depend on it. All three 
 
 **Test.** `FailingRowsTest`. No drawn view now answers where its result depends on a failure, nor does the same text as a query. That held for 500 more with nested subqueries and joins on words.
 
-**Cost.** Such a key stores the table's distinct keys. That of a `LATERAL` subquery does fail in the narrowing, so only the `WHERE` of its own query guards it.
+**Cost.** Such a key stores the table's distinct keys.
 An uncorrelated subquery that can fail has two more stores behind a condition that can. Planning ten of them in one `OR` allocates 300 MB, where it took 26.
+
+## The key of a LATERAL subquery
+It first failed in the narrowing, which only the `WHERE` of its own query reaches. Of 42 views with a condition further out, 14 began to fail where PostgreSQL answers.
+The check is now a left join on the left side (`LateralInputs.checked`), to which the planner moves such conditions. That mended 12. It stores the table's distinct keys.
+
+**Still open**, each with a test in `FailingRowsTest`: a row that is dropped by a later join, or further out by a condition that can fail itself, as on `id + 1`. Both answered before the check.
+An inner join would wait for them, but an empty narrowed table would hide its failure again. Not to narrow would let any key with arithmetic in it expose all of the table's bad rows.
+We kept the check, as a missing error is worse than one too many.
 
 ## Where the two still differ
 35 of the views answer where PostgreSQL always fails, and give what it does with any value in place of the failing one. SQL leaves the first two kinds open, and PostgreSQL

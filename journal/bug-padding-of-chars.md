@@ -30,3 +30,4 @@ Constants keep their hashes, as the planner may have computed those. A differenc
 **Tests.** `wider-char-*.sql` and `subquery-over-equal-chars.sql` in `EditCasesTest`; `RehearsingPlannerTest.rowsAreFoundThatPassANarrowFilter`.
 
 **Cost.** A rehearsal may use more of its time limit. Views with a subquery over a CHAR have a new normal form.
+So an upgrade withholds them until they are built again. That includes those over a `CHAR(n)` column, such as TPC-DS q41, though all of its values have one length.

@@ -50,7 +50,14 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
 
     private static final String BAD_SUM = "(SELECT sum(ref::int) FROM events)";
 
+    private static final String BY_BAD_KEY =
+            "LATERAL (SELECT code::int AS n FROM orders WHERE id = e.ref::int ORDER BY 1 LIMIT 1) s";
+
     static final List<String> ANSWERING = List.of(
+            "SELECT * FROM (SELECT kind, max(n) FROM events e, " + BY_BAD_KEY + " GROUP BY kind) q WHERE kind = 'cart'",
+            "SELECT * FROM (SELECT kind, n FROM events e LEFT JOIN " + BY_BAD_KEY
+                    + " ON true UNION ALL SELECT city, id FROM customers) q WHERE kind = 'cart'",
+            "SELECT n FROM customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = length(city) / 2 / c.id + 3 * c.id - 4 ORDER BY 1 LIMIT 1) s WHERE c.id = 1",
             "SELECT * FROM (SELECT kind, (SELECT count(*) FROM orders o JOIN customers c ON c.id = code::int WHERE o.id = ref::int) FROM events) s WHERE kind = 'cart'",
             "SELECT (SELECT count(*) FROM orders o JOIN customers c ON c.id = code::int WHERE o.id = ref::int AND customer = e.id) FROM events e",
             "SELECT n FROM customers c, events e, LATERAL (SELECT code::int AS n FROM orders WHERE id = ref::int ORDER BY 1 LIMIT 1) s WHERE c.id = e.id AND kind = 'cart'",
@@ -131,6 +138,9 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                     + " = 'BE')");
 
     static final List<String> FAILING = List.of(
+            "SELECT n FROM events e, " + BY_BAD_KEY + " WHERE kind = 'ping'",
+            "SELECT * FROM (SELECT kind, max(n) FROM events e LEFT JOIN " + BY_BAD_KEY
+                    + " ON true GROUP BY kind) q WHERE kind = 'ping'",
             "SELECT (SELECT count(*) FROM events WHERE id <= c.id AND ref::int > 0) FROM customers c",
             "SELECT (SELECT count(*) FROM events e LEFT JOIN orders p ON p.id = e.ref::int AND e.id < o.customer AND o.id > 0 WHERE e.ref::int > 0) FROM orders o",
             "SELECT ref::int > 0 AND (SELECT count(code::int) FROM orders WHERE customer < e.id) > 0 FROM events e",
@@ -293,6 +303,28 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                 "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events");
     }
 
+    /** No event has a number for its {@code ref}, and the subqueries see to it that none is cast. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "events e WHERE kind = 'cart' AND ref::int > 0 AND e.id < o.id",
+                "events e JOIN customers c ON c.id = e.id WHERE c.id = o.customer AND e.id < o.id AND ref::int > c.id",
+                "string_to_table(code, ' ') word JOIN events e ON kind = word WHERE e.id < o.id AND ref::int > length(word)"
+            })
+    void anOuterRowDoesNotMeetAllRowsThatWouldFail(String from) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph("SELECT (SELECT count(*) FROM " + from + ") FROM orders o"))) {
+            rig.mirror(
+                    "DELETE FROM events; INSERT INTO events SELECT i, 'ping', 'none' FROM generate_series(10, 509) i");
+            long before = rig.entriesTouched();
+
+            rig.epoch(List.of(new PlannerRig.Write("orders", "INSERT INTO orders VALUES (1000, 1, '1')")), 0);
+
+            assertThat(rig.entriesTouched() - before).isLessThan(100);
+            assertThat(rig.read("v")).containsExactly(List.of("0"), List.of("0"));
+        }
+    }
+
     @Test
     void anInequalityGuardsTheJoinsOfASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
@@ -346,6 +378,32 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     void anOrderByTheTimeAloneCanFail() throws SQLException {
         aFailureIsNotTakenForNull(
                 "SELECT id FROM events ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: an outer query's condition that can fail itself does not guard the key of a LATERAL subquery",
+            withExceptions = SqlException.class)
+    void aFormulaFurtherOutGuardsTheKeyOfALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT * FROM (SELECT id + 1 AS next, n FROM events e, " + BY_BAD_KEY + ") q WHERE next = 2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: an inequality does not guard one table of a subquery where another has the equality",
+            withExceptions = SqlException.class)
+    void anInequalityGuardsATableBesideOneWithAKey() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer AND p.code::int = o.customer) FROM orders o");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: the key of a LATERAL subquery fails for a row that a later join drops",
+            withExceptions = SqlException.class)
+    void aLaterJoinGuardsTheKeyOfALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer = e.id");
     }
 
     @Test

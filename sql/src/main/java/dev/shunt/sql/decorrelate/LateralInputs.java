@@ -23,6 +23,18 @@ public final class LateralInputs {
         return new Relation.Filter(left, Expression.TRUE);
     }
 
+    /** The same rows of a left side, which look their keys up on the way. A mark on the right tells that join from any other. */
+    static Relation checked(Relation left, Relation keys, Expression condition) {
+        var join = new Relation.Join(JoinKind.LEFT, left, marked(keys), condition);
+        return new Relation.Project(join, Relations.columns(left));
+    }
+
+    static Relation withoutChecks(Relation left) {
+        return left instanceof Relation.Project(Relation.Join join, List<Expression> _) && isMark(join.right())
+                ? withoutChecks(join.left())
+                : left;
+    }
+
     /** Has at least the rows that pass the conditions, which must still be applied. */
     public static Relation narrowed(Relation from, List<Expression> conditions) {
         if (!canBeNarrowed(from)) {
@@ -66,22 +78,22 @@ public final class LateralInputs {
                     ? over(join, join.left(), narrowed(join.right(), Expressions.shift(condition, -width)))
                     : join;
         }
-        if (!isMark(join.left())) {
+        Relation mark = withoutChecks(join.left());
+        if (!isMark(mark)) {
             return over(join, narrowed(join.left(), condition), join.right());
         }
-        Relation input = join.left().inputs().getFirst();
+        Relation input = mark.inputs().getFirst();
         Relation below = narrowed(input, condition);
         boolean comesFirst = mayComeFirst(condition, input);
         if (comesFirst || (Relations.canFail(join.right()) && !Clock.isIn(condition))) {
             Relation left = marked(
                     new Relation.Filter(below, comesFirst ? condition : TimeGuards.unlessFalse(condition, input)));
-            Relation right = replaced(join.right(), join.left(), left);
+            Relation right = replaced(join.right(), mark, left);
             if (right != join.right()) {
-                return over(join, left, right);
+                return over(join, replaced(join.left(), mark, left), right);
             }
         }
-        Relation left = over(join.left(), below);
-        return over(join, left, replaced(join.right(), join.left(), left));
+        return replaced(join, mark, over(mark, below));
     }
 
     /** One that can fail must do so behind the join, unless it may be all that averts a product. */

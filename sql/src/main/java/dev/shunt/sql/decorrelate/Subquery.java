@@ -169,11 +169,13 @@ public final class Subquery {
         enclosing.replace(Relations.firstColumns(joined, width + Relations.width(query)));
     }
 
-    /** The left side must stay the object that the WHERE finds, so no check is joined to it. */
     private Relation askedLaterally(Correlation asking, Lifter lifter) {
-        if (!JoinedPart.hasProduct(enclosing.relation())
-                || Relations.reads(lifter.materialized(lifter.lift(query)).rows(), asking.enclosing())) {
+        if (Relations.reads(lifter.materialized(lifter.lift(query)).rows(), asking.enclosing())) {
+            // It computes its keys from that reading of the left side in any case.
             return AskedRows.of(query, asking, AskedRows.KeyChecks.NONE);
+        }
+        if (!JoinedPart.hasProduct(enclosing.relation())) {
+            return AskedRows.of(query, asking, this::checkKeysLaterally);
         }
         // The WHERE that joins the tables may need one that comes later, so a guard must not be the first to read their
         // product.
@@ -183,6 +185,11 @@ public final class Subquery {
         Relation narrowed =
                 part.guardsFailures() ? AskedRows.of(query, part, (keys, _) -> failingKeys.add(keys)) : query;
         return failingKeys.isEmpty() ? narrowed : query;
+    }
+
+    private void checkKeysLaterally(Relation keys, Expression condition) {
+        Expression matches = whereNeeded(Expressions.shift(condition, enclosing.width()));
+        enclosing.replace(LateralInputs.checked(enclosing.relation(), keys, matches));
     }
 
     private void keepExists(Relation relation, boolean wanted) {

@@ -41,7 +41,7 @@ final class TimeGuards {
         BitSet read = Expressions.columns(condition);
         if (relation instanceof Relation.Join join
                 && join.kind() != JoinKind.FULL
-                && !LateralInputs.isMark(join.left())) {
+                && !LateralInputs.isMark(LateralInputs.withoutChecks(join.left()))) {
             boolean guards = guarded
                     || keysFail
                     || (join.kind().keepsRightColumns() && Relations.canFailOver(join, join.condition()));

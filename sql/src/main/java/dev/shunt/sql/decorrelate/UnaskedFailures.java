@@ -21,13 +21,14 @@ import java.util.stream.Stream;
 
 /**
  * For a subquery's tables that no equality ties to the outer row: leaves out the rows on which a condition would fail, unless some
- * outer row asks for them. To narrow all rows, as {@link AskedRows} does, would be a product. Those that fail are few.
+ * outer row asks for them. To narrow all rows, as {@link AskedRows} does, would be a product. Each outer row meets those that fail,
+ * so they must not include the many that the subquery itself keeps from a formula.
  *
  * <p>A row is left out only if no outer row passes the ties with it, so the result does not depend on which rows are picked.
  */
 final class UnaskedFailures {
     /**
-     * @param ties conditions on the outer row, which a row must pass to count
+     * @param ties conditions that a row must pass to count: on the outer row, or else such as cannot fail
      * @param risks formulas that can fail on it
      */
     private record Above(List<Expression> ties, List<Expression> risks) {
@@ -50,19 +51,36 @@ final class UnaskedFailures {
 
     private final Correlation correlation;
 
-    private UnaskedFailures(Correlation correlation) {
+    /** If so the subquery is no product with the outer rows, and must not become one. */
+    private final boolean findsRowsByKey;
+
+    private UnaskedFailures(Relation query, Correlation correlation) {
         this.correlation = correlation;
+        findsRowsByKey = Relations.operators(query).stream().anyMatch(this::givesKey);
     }
 
     /** The same subquery, for the correlation's outer rows. An enclosing subquery could lift the change only through a product. */
     static Relation leftOutOf(Relation query, Correlation correlation) {
         return Relations.parameters(correlation.domain()).stream().anyMatch(UnaskedFailures::isOuter)
                 ? query
-                : new UnaskedFailures(correlation).narrowed(query, Above.NOTHING);
+                : new UnaskedFailures(query, correlation).narrowed(query, Above.NOTHING);
+    }
+
+    /** By an equality, or by making rows of the outer values with which tables can be joined. */
+    private boolean givesKey(Relation operator) {
+        return switch (operator) {
+            case Relation.Filter _, Relation.Join _ ->
+                operator.expressions().stream()
+                        .anyMatch(each -> Keyed.hasKey(Expressions.conjuncts(each), correlation));
+            case Relation.Expand expand -> correlation.isUsedBy(expand.count());
+            case Relation other ->
+                correlation.isUsedBy(other)
+                        && Relations.operators(other).stream().noneMatch(Relation.Scan.class::isInstance);
+        };
     }
 
     private Relation narrowed(Relation relation, Above above) {
-        if (above.ties.isEmpty() && !correlation.isUsedBy(relation)) {
+        if (above.ties.stream().noneMatch(correlation::isUsedBy) && !correlation.isUsedBy(relation)) {
             return relation;
         }
         return switch (relation) {
@@ -98,23 +116,29 @@ final class UnaskedFailures {
     }
 
     private Relation narrowed(Relation.Scan table, Above above) {
-        if (above.ties.isEmpty() || above.risks.isEmpty() || Keyed.hasKey(above.ties, correlation)) {
+        List<Expression> ties = above.ties.stream()
+                .filter(correlation::isUsedBy)
+                .filter(tie -> !findsRowsByKey || Expressions.columns(tie).isEmpty())
+                .toList();
+        if (ties.isEmpty() || above.risks.isEmpty() || Keyed.hasKey(above.ties, correlation)) {
             return table;
         }
+        List<Expression> own =
+                above.ties.stream().filter(tie -> !correlation.isUsedBy(tie)).toList();
         Expression succeeds = Expressions.and(above.risks.stream()
                 .map(risk -> TypedCalls.isNull(new Call(Function.FAILURE_OF, List.of(risk), Type.TEXT)))
                 .toList());
         var asked = new Relation.Join(
                 JoinKind.SEMI,
-                new Relation.Filter(table, Expressions.not(succeeds)),
+                Relations.filter(table, concatenate(own, List.of(Expressions.not(succeeds)))),
                 correlation.domain(),
-                correlation.overDomainAt(width(table), Expressions.and(above.ties)));
+                correlation.overDomainAt(width(table), Expressions.and(ties)));
         return Relations.unionAll(List.of(new Relation.Filter(table, succeeds), asked));
     }
 
     private Above with(Above above, Expression condition) {
         List<Expression> ties = Expressions.conjuncts(condition).stream()
-                .filter(each -> correlation.isUsedBy(each) && !Clock.isIn(each))
+                .filter(each -> (correlation.isUsedBy(each) || !Facts.canFail(each)) && !Clock.isIn(each))
                 .filter(each -> Relations.leaves(each).allMatch(leaf -> !isOuter(leaf) || correlation.isUsedBy(leaf)))
                 .toList();
         return new Above(concatenate(above.ties, ties), concatenate(above.risks, List.of(condition)));
