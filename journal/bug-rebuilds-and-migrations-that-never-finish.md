@@ -65,10 +65,11 @@ inputs, so all plans overlapped there until one had gone live. Now `Transition` 
 
 ## A rebuild behind a window
 A migration with any `--window` kept an overlapping rebuild waiting, however much room the window had. Now `WindowSlack` estimates the rebuild, and the
-migration makes way if the rest of its window holds both bounds twice over. A restart also forgot its window, so later migrations left it no room. It now keeps what
+migration makes way if the rest of its window holds twice over its own bound, the rebuild's, and those of all others in the rebuild's way. Without those it
+lost its work, and then waited for one that could not make way. A restart also forgot its window, so later migrations left it no room. It now keeps what
 is left of that, if the new bound fits.
 
-**Tests.** `SetAsideRebuildsTest.norDoesOneWithAWindowKeepTheViewSetAside` and the two cases after it. `MigrationAudit` allows this only if the window holds the migration's bound twice.
+**Tests.** `SetAsideRebuildsTest.norDoesOneWithAWindowKeepTheViewSetAside` and the three cases after it. `MigrationAudit` allows this only if the window holds the bounds of all in the rebuild's way twice.
 
 **Cost.** One estimate, and one field of `Restart` at level 2.
 

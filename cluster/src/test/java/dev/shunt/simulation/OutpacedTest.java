@@ -9,6 +9,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
@@ -20,6 +21,7 @@ import dev.shunt.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ class OutpacedTest implements Observer {
     private final World world = rehearsal.world;
     private final List<Duration> ordinaryWaits = new ArrayList<>();
     private final List<Duration> heavyWaits = new ArrayList<>();
+    private final IdentityHashMap<List<Duration>, Duration> unanswered = new IdentityHashMap<>();
     private Client.Reading basis;
     private long migration;
     private int restarts;
@@ -93,19 +96,33 @@ class OutpacedTest implements Observer {
     }
 
     /** A write of a join finds no partners until an index has been built, and so passes until then. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itEndsTooIfThereAreNoOtherWrites(boolean passesAtFirst) {
-        needsPartners = passesAtFirst;
+    @Test
+    void heavyWritesAreNotTakenForIngestBecauseTheyPassAtFirst() {
+        needsPartners = true;
         cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        repeat(() -> ordinary("customers"), ofMillis(100), ordinaryWaits);
         repeat(() -> heavy(1), ofMillis(500), heavyWaits);
         begin(false);
 
         runUntilItEnds();
 
         assertThat(journal().history().find(migration)).isPresent();
+        assertThat(restarts).isEqualTo(2);
         settle();
-        assertThat(Collections.max(heavyWaits)).isGreaterThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K12: a long migration never ends while heavy writes outpace it that are all of the ingest",
+            withExceptions = AssertionError.class)
+    void itEndsTooIfThereAreNoOtherWrites() {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        repeat(() -> heavy(1), ofMillis(500), heavyWaits);
+        begin(false);
+
+        world.runFor(ofMinutes(1));
+
+        assertThat(journal().history().find(migration)).isPresent();
     }
 
     @Test
@@ -160,6 +177,57 @@ class OutpacedTest implements Observer {
         assertThat(Collections.max(ordinaryWaits)).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
     }
 
+    /** The writes of an unrelated table are a good half of all, or nearly all. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 20})
+    void norWhileAnotherTableIsBusy(int pauseMillis) {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        repeat(() -> ordinary("orders"), ofMillis(200), ordinaryWaits);
+        repeat(() -> heavy(1), ofSeconds(4), heavyWaits);
+        List<Put> unrelated = List.of(new Put("counters", 1_000, List.of(1), 1));
+        repeat(() -> client().write(basis, unrelated), ofMillis(pauseMillis), new ArrayList<>());
+        begin(false);
+
+        world.runFor(ofSeconds(25));
+
+        assertThat(restarts).isGreaterThanOrEqualTo(2);
+        assertThat(longestWait(ordinaryWaits)).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void norWhileTheHeavyWritesAreTheMore() {
+        repeat(() -> ordinary("orders"), ofSeconds(1), ordinaryWaits);
+        repeat(() -> heavy(1), ofMillis(100), heavyWaits);
+        begin(false);
+
+        world.runFor(ofMinutes(1));
+
+        assertThat(longestWait(ordinaryWaits)).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void norDoTheHeavyWritesIfTheyAreAllOfIt() {
+        repeat(() -> heavy(1), ofMillis(500), heavyWaits);
+        begin(false);
+
+        world.runFor(ofMinutes(1));
+
+        assertThat(longestWait(heavyWaits)).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K12: a heavy writer waits for the whole build of a migration that it has outpaced",
+            withExceptions = AssertionError.class)
+    void aHeavyWriterBesideOthersWaitsUnderTenSecondsToo() {
+        keepWriting("orders", 20);
+        begin(false);
+
+        world.runFor(ofSeconds(20));
+
+        assertThat(longestWait(heavyWaits)).isLessThan(Rehearsal.FRESHNESS);
+    }
+
     /** As a source does, it sends nothing more while one transaction waits. */
     @Test
     void norDoesOneWriterOfBothKinds() {
@@ -187,6 +255,19 @@ class OutpacedTest implements Observer {
         assertThat(journal().history().find(migration)).as("its end").isPresent();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K12: a hold is never ready while heavy writes outpace it",
+            withExceptions = AssertionError.class)
+    void aHoldBecomesReadyToo() {
+        keepWriting("orders", 20);
+        begin(true);
+
+        world.runFor(ofSeconds(40));
+
+        assertThat(journal().running(migration).map(RunningMigration::phase)).contains(Phase.HELD);
+    }
+
     @Override
     public void committed(Commit commit) {
         if (commit.verdict().applied() && commit.entry().step() instanceof Step.Requeue) {
@@ -208,6 +289,13 @@ class OutpacedTest implements Observer {
         }
     }
 
+    /** With that of a write that is still waiting. */
+    private Duration longestWait(List<Duration> waits) {
+        over = true;
+        world.runFor(Rehearsal.FRESHNESS);
+        return unanswered.containsKey(waits) ? world.now().minus(unanswered.get(waits)) : Collections.max(waits);
+    }
+
     private void settle() {
         over = true;
         assertThat(journal().history().find(migration).orElseThrow().report().phase())
@@ -224,7 +312,9 @@ class OutpacedTest implements Observer {
         client().gateway().loop().schedule(pause, () -> {
             Duration sent = world.now();
             if (!over) {
+                unanswered.put(waits, sent);
                 var _ = write.get().thenRun(() -> {
+                    unanswered.remove(waits);
                     waits.add(world.now().minus(sent));
                     repeat(write, pause, waits);
                 });

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +117,54 @@ class SetAsideRebuildsTest {
 
         assertThat(journal().running(first.id()).map(RunningMigration::migration))
                 .contains(first);
+    }
+
+    /** It could begin again only after the other one and the rebuild, and its window does not hold both. */
+    @Test
+    void soDoesOneThatWouldAlsoWaitForAnotherInTheWay() {
+        rehearsal.await(cluster.operator.cancel(
+                beginReader("other", 1e-9, Optional.empty()).id()));
+        long bound = (long) (1000 * rehearsal.migration().estimate().upperSeconds());
+        Migration first = beginReader("extra", 1e-7, Optional.of(bound / 10));
+        beginReader("other", 1e-9, Optional.of(bound * 3 / 2));
+        assertThat(3 * 1000 * first.estimate().upperSeconds()).isLessThan(bound / 10.0);
+
+        setAside("by_customer");
+        world.runFor(ofSeconds(15));
+
+        assertThat(status().setAside()).isNotEmpty();
+        assertThat(journal().running(first.id()).map(RunningMigration::migration))
+                .contains(first);
+    }
+
+    private Migration beginReader(String name, double share, Optional<Long> windowMillis) {
+        var budget = new Budget(windowMillis, Optional.empty(), Optional.empty(), Optional.of(share));
+        String query = "SELECT id, total AS %s FROM orders JOIN by_customer ON buyer = customer".formatted(name);
+        MigrationReport report = rehearsal.await(
+                cluster.operator.editInAView(name, query, new PlanOptions(false, false, true, Optional.of(budget))));
+        return journal().running(report.id()).orElseThrow().migration();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K12: a migration that heavy writes make begin again passes its window",
+            withExceptions = AssertionError.class)
+    void oneThatBeginsAgainEndsWithinItsWindow() {
+        var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(2e-6));
+        long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
+        long windowEnds = world.now().toMillis() + 50_000;
+        for (int i = 0; i < 6; i++) {
+            world.runUntil(
+                    "its next try", Calm.PATIENCE, () -> journal().running(id).isPresent());
+            world.runFor(ofSeconds(5));
+            beginAgain(id);
+            world.runFor(ofMillis(400));
+        }
+
+        world.runUntil(
+                "its end", Calm.PATIENCE, () -> journal().history().find(id).isPresent());
+
+        assertThat(world.now().toMillis()).as("its end").isLessThan(windowEnds);
     }
 
     @Test

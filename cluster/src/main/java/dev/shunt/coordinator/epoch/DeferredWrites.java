@@ -19,18 +19,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a migration end that heavy writes make begin again and again. Only a backfill can take such a write, so the next one has
- * to wait until the migration has ended. It is known by its table and its size. If much of the ingest looks the same, then all
- * writers of those tables wait, but only for a build that is short.
+ * to wait until the migration has ended. It is known by its table and its size. If ordinary ingest looks the same, then all
+ * writers of those tables wait, but only for a few seconds, and for a build that is short.
  *
- * <p>Ingest must not stop for a migration. So whoever waits is let in once the other writes have fallen to under half for a while,
- * unless most of what waits has been seen to be heavy. What waits has not been committed, so nothing depends on any of this but
- * the migration's end, and a new coordinator learns it anew.
+ * <p>Ingest must not stop for a migration. So whoever waits is let in once the other writes have fallen to under half for a while.
+ * What waits has not been committed, so nothing depends on any of this but the migration's end, and a new coordinator learns it anew.
  */
 public final class DeferredWrites {
     private static final Logger LOG = LoggerFactory.getLogger(DeferredWrites.class);
@@ -69,7 +67,6 @@ public final class DeferredWrites {
 
     private Duration until = Duration.ZERO;
     private Optional<Duration> lastDeferredAt = Optional.empty();
-    private boolean needsOthersToGoOn;
     private int givenUp;
     private long restartsToSitOut;
 
@@ -96,39 +93,29 @@ public final class DeferredWrites {
     }
 
     private void choose(Migration migration, List<StoreId> tables, List<Portion> writes) {
-        List<WriteSize> suspects = WriteSize.halfOfTheLargest(writes, tables);
-        // Ordinary writes of another table would seem heavy too, if the heavy ones left them no time to pass.
-        boolean isCertain = suspects.size() == 1 || writes.size() == 1;
-        WriteSize heavy = isCertain ? widened(suspects, sample::isMostlyHeavy) : threshold;
-        WriteSize rare = widened(suspects, sample::isRare);
+        WriteSize wider = threshold;
+        for (WriteSize suspect : WriteSize.halfOfTheLargest(writes, tables)) {
+            wider = sample.isRare(wider.or(suspect)) && !sample.mostlyPass(suspect) ? wider.or(suspect) : wider;
+        }
         boolean sitsOut = restartsToSitOut-- > 0;
-        if (!sitsOut && !rare.equals(threshold)) {
-            defer(migration, rare, true);
-        } else if (!heavy.equals(threshold) && rare.equals(threshold)) {
-            defer(migration, heavy, false);
+        if (!sitsOut && !wider.equals(threshold)) {
+            defer(migration, wider);
         } else if (!sitsOut
                 && migration.secondsAtItsPace(term.shape().shardCount()) <= SECONDS_OF_A_SHORT_BUILD
                 && !tables.isEmpty()) {
-            defer(migration, threshold.or(WriteSize.oneRowOfEach(tables)), true);
+            defer(migration, threshold.or(WriteSize.oneRowOfEach(tables)));
+            // Ordinary ingest waits now, and it is none the better for the writes of other tables.
+            earnedByAWrite = Duration.ZERO;
         } else if (!awaited.isEmpty()) {
             awaited.add(migration.id());
         }
     }
 
-    private WriteSize widened(List<WriteSize> suspects, Predicate<WriteSize> allowed) {
-        WriteSize wider = threshold;
-        for (WriteSize suspect : suspects) {
-            wider = allowed.test(wider.or(suspect)) ? wider.or(suspect) : wider;
-        }
-        return wider;
-    }
-
-    private void defer(Migration migration, WriteSize least, boolean whileOthersGoOn) {
+    private void defer(Migration migration, WriteSize least) {
         if (awaited.isEmpty()) {
             earnedByAWrite = term.loop().since(countedFrom).multipliedBy(2).dividedBy(Math.max(1, taken));
         }
         threshold = least;
-        needsOthersToGoOn = whileOthersGoOn;
         awaited.add(migration.id());
         LOG.warn(
                 "until migration {} has ended, transactions wait that write at least so many rows of a table: {}",
@@ -166,8 +153,8 @@ public final class DeferredWrites {
             until = now.plus(LONGEST_STOP);
         }
         lastDeferredAt = Optional.of(now);
-        if (needsOthersToGoOn && now.compareTo(until) > 0) {
-            LOG.warn("writes no longer wait for the migrations {}, as too few others go on", awaited);
+        if (now.compareTo(until) > 0) {
+            LOG.warn("writes no longer wait for the migrations {}, as ingest must go on", awaited);
             restartsToSitOut = 1L << Math.min(givenUp++, MOST_DOUBLINGS);
             stopDeferring();
         }

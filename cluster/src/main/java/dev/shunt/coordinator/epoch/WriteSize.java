@@ -51,6 +51,13 @@ record WriteSize(SortedMap<StoreId, Long> rows) {
                 .anyMatch(table -> table.getValue() >= threshold.rows.getOrDefault(table.getKey(), Long.MAX_VALUE));
     }
 
+    /** Each number rounded down to a power of two, so that there are few that differ. */
+    WriteSize magnitude() {
+        var rounded = new TreeMap<>(rows);
+        rounded.replaceAll((_, count) -> Long.highestOneBit(count));
+        return new WriteSize(rounded);
+    }
+
     /** The threshold that is reached by whatever reaches one of the two. */
     WriteSize or(WriteSize other) {
         var least = new TreeMap<>(rows);

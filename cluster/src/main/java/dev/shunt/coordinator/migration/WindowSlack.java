@@ -1,12 +1,13 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
 
 /** Tells whether a migration would keep its window if it began again after a rebuild that is queued. */
 final class WindowSlack {
-    /** The window is promised, and the rebuild may be followed by another, so both bounds must fit this many times. */
+    /** The window is promised, and the rebuild may be followed by another, so all the bounds must fit this many times. */
     private static final int MARGIN = 2;
 
     private final LeaderTerm term;
@@ -31,10 +32,21 @@ final class WindowSlack {
             estimate(rebuild);
         }
         double secondsLeft = (migration.windowEndsAtMillis().get() - term.loop().wallMillis()) / 1000.0;
-        double ownSeconds = Math.max(
+        Journal journal = term.state().journal();
+        // The rebuild begins only after all that are in its way, and the others may be unable to make way.
+        double othersSeconds = journal.blockersOf(rebuild.id(), rebuild.claim()).stream()
+                .filter(blocker -> blocker.migration() != migration.id())
+                .mapToDouble(blocker -> journal.running(blocker.migration())
+                        .map(other -> boundOf(other.migration()))
+                        .orElse(Double.POSITIVE_INFINITY))
+                .sum();
+        return secondsLeft > MARGIN * (othersSeconds + rebuildSeconds + boundOf(migration));
+    }
+
+    private double boundOf(Migration migration) {
+        return Math.max(
                 migration.estimate().upperSeconds(),
                 migration.secondsAtItsPace(term.shape().shardCount()));
-        return secondsLeft > MARGIN * (rebuildSeconds + ownSeconds);
     }
 
     private void estimate(QueuedMigration rebuild) {

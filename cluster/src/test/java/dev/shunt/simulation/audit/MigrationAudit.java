@@ -1,5 +1,6 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.change.Blocker;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -340,17 +341,22 @@ public final class MigrationAudit implements Observer {
     private boolean mayMakeWay(Step.Requeue step, Commit commit) {
         Journal journal = commit.before().journal();
         Migration migration = journal.running(step.migration()).orElseThrow().migration();
-        // It starts from nothing, so the rest of its window must hold all of its bound again, and with room to spare.
+        List<Long> inTheWay = journal.queue().entries().stream()
+                .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX))
+                .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
+                .map(Blocker::migration)
+                .toList();
+        // It starts from nothing, and after all others that are in the way. Its window must hold that, with room to
+        // spare.
+        double seconds = inTheWay.stream()
+                .flatMap(id -> journal.running(id).stream())
+                .mapToDouble(running -> running.migration().estimate().upperSeconds())
+                .sum();
         boolean keepsItsWindow = migration.windowMillis().stream()
-                .allMatch(window -> window - (step.atMillis() - migration.startedAtMillis())
-                        > 2 * 1000 * migration.estimate().upperSeconds());
+                .allMatch(window -> window - (step.atMillis() - migration.startedAtMillis()) > 2 * 1000 * seconds);
         boolean canWait = migration.hold()
                 || (keepsItsWindow && migration.plan().rebuild().isEmpty());
-        return canWait
-                && journal.queue().entries().stream()
-                        .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX))
-                        .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
-                        .anyMatch(blocker -> blocker.migration() == step.migration());
+        return canWait && inTheWay.contains(step.migration());
     }
 
     private boolean isOwnRebuildMakingWay(Step.RollBack step) {

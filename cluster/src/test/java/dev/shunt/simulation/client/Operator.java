@@ -106,6 +106,16 @@ public final class Operator {
                 .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
     }
 
+    /** Adds a view in the same way. The model does not know it, so nobody may read it. */
+    public CompletableFuture<MigrationReport> editInAView(String name, String query, PlanOptions options) {
+        var sources = new ArrayList<>(Definition.PLAIN.sources());
+        sources.add(new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query)));
+        var plan = new PlanRequest(sources, options)
+                .with(Edits.tracked(new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(sources))));
+        return apply(ApplyRequest.of(plan, audit.requestingNothing(), "colleague"))
+                .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
+    }
+
     /** Edits nothing, and so at most builds views again that are set aside. */
     public CompletableFuture<ApplyReply> applyUnchanged() {
         return applyUnchanged(new PlanOptions(false, false, false, Optional.empty()));
