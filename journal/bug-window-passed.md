@@ -54,6 +54,10 @@ One run each, with three nodes on four cores of a busy machine. Three changes of
 (6 of 6 before this fix; 5 of 7 at `40f579d`, with 2M rows). In that run the warming up had no limit, and changes 05, 06 and 11 waited 4 to 12 s longer outside their migration, which is why it has one now.
 On `larkspur` at 300,000 rows, with more writes than the cores could take, all 14 changes were admitted and none passed a bound, but four of six long ones took two to three times their estimate.
 
+**A bug in that fix.** A slow cluster whose changes were all mostly expressions learnt nothing, and so would pass its bound every time. Such a migration, like a paced one,
+now widens the doubt to 1.5 times what it took beyond a failover, over its estimate. That is at most 30, and fades by a fifth with each later migration. The speed, and so the pace, stay as they are.
+`ExpressionCostsTest.oneThatPassedItsBoundWidensTheNextBound` fails without it. The cost: after one that only waited for something else, the next few need wider windows. The first overrun remains.
+
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the
 command line retains the old version, so nothing went away unless an older one was still retained: by the model's figures for four saturated shards at 60,000 changes a second, parcels' 05, 06 and 11 would have been refused if applied alone.
@@ -61,6 +65,10 @@ command line retains the old version, so nothing went away unless an older one w
 `FreedUpkeep` now counts the freed state as if it were being added, by the same model and from the same samples, and without what is retained. The rule holds if the new
 state takes over four times that. For the changes of `parcels` and `larkspur` the ratio is at most 1.4. If the freed state reads stores that were not sampled, the change is spared.
 Tests: `KnownBudgetBugsTest.soIsOneThatAlsoFreesALittle` and `norBecauseTheOldStateIsRetainedForAWhile`.
+
+**Two bugs in that fix.** The count threw if a store that stays was to read a new one, as when a join's index is widened. A change with a budget would have failed, and any other gone
+unjudged. Random edits found it, in 3 of 32 chains. Stores that stay are now taken as they are live (`whatIsFreedIsCountedThoughAStoreThatStaysReadsANewOne`). And an aggregate that
+was replaced in place freed no store, so it counted as a pure addition and could be refused (`norIsOneThatReplacesAnAggregateInPlace`).
 
 What remains is a smaller difference, and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
 is to refuse those three changes. `--retain 0` ends it at the swap.

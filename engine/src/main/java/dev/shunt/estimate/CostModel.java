@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Turns the count of a plan's work into seconds and bytes. */
 public final class CostModel {
     /** Finding a node gone, starting a generation, and redoing what no checkpoint held. */
-    private static final double FAILOVER_SECONDS = 6;
+    static final double FAILOVER_SECONDS = 6;
 
     /** Fills keep about this part of the time however busy the cluster is. */
     private static final double LEAST_SHARE = 0.25;

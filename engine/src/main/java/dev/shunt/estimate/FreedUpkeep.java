@@ -21,7 +21,7 @@ final class FreedUpkeep {
         this.timer = timer;
     }
 
-    /** Infinite if it is fed by stores that were not sampled, as any of the present load may then be its. */
+    /** Infinite if it is written to, and fed by stores that were not sampled, as any of the present load may then be its. */
     double steps() {
         if (steps.isEmpty()) {
             steps = OptionalDouble.of(count());
@@ -41,12 +41,9 @@ final class FreedUpkeep {
 
     private double count() {
         double least = leastSteps();
-        if (least == 0) {
-            return 0;
-        }
         Scope freed = scope.ofWhatIsFreedBy(kept());
         if (!observed.samples().keySet().containsAll(freed.sampled())) {
-            return Double.POSITIVE_INFINITY;
+            return least == 0 ? 0 : Double.POSITIVE_INFINITY;
         }
         double counted = new WorkCount(freed, observed, Budget.UNLIMITED, timer).total(work -> work.upkeepSteps);
         return Math.max(counted, least);

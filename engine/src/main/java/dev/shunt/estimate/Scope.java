@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -54,11 +55,15 @@ public final class Scope {
     }
 
     private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack) {
+        this(live, transition, wayBack, Lists.concatenate(live.stores(), transition.stores()));
+    }
+
+    private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack, List<Store> inOrder) {
         this.wayBack = wayBack;
         liveDataflow = live;
         this.live = live.storesById();
         stores = transition.storesById();
-        inOrder = Lists.concatenate(live.stores(), transition.stores());
+        this.inOrder = inOrder;
         for (Store store : live.stores()) {
             if (store instanceof Store.Derived derived) {
                 derived.inputs().stream()
@@ -99,9 +104,25 @@ public final class Scope {
 
     /** The work of adding what the live dataflow has and {@code next} lacks, whose upkeep is what the change saves. */
     Scope ofWhatIsFreedBy(Dataflow next) {
-        List<Store> kept =
-                next.stores().stream().filter(store -> isLive(store.id())).toList();
-        return new Scope(new Dataflow(kept), liveDataflow);
+        List<Store> kept = next.stores().stream()
+                .filter(store -> isLive(store.id()))
+                .map(this::keptOf)
+                .toList();
+        return new Scope(new Dataflow(kept), liveDataflow, Optional.empty(), liveDataflow.stores());
+    }
+
+    /** As it is now, less the inputs of the accumulators that it loses. An input that is only exchanged saves nothing. */
+    private Store keptOf(Store next) {
+        Store present = live.get(next.id());
+        if (!(present instanceof Store.Groups groups && next instanceof Store.Groups after)) {
+            return present;
+        }
+        List<Integer> staying =
+                after.accumulators().stream().map(Accumulator::id).toList();
+        List<StoreInput> inputs = groups.inputs().stream()
+                .filter(input -> staying.containsAll(input.accumulators()))
+                .toList();
+        return Stores.like(groups, groups.id(), inputs, groups.forkOf());
     }
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */

@@ -31,13 +31,23 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** No one migration counts for more, since the model's error differs from one plan to the next. */
     private static final double MOST_WEIGHT = 3;
 
+    /** A migration may have waited for something else, so one that overran by far must not bar all windows. */
+    private static final double MOST_DOUBT = 30;
+
+    /** A shorter migration is mostly overhead. */
+    private static final double LEAST_SECONDS_THAT_SHOW = 2;
+
     /** {@code history} has the oldest first. */
     public static Speed learntFrom(List<MigrationReport> history) {
         var rate = new Mean(FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
         double cold = FIRST_GUESS.coldSeconds;
+        double shownDoubt = 0;
         for (MigrationReport report : history) {
             Estimate.Basis basis = report.estimate().basis();
+            if (report.phase() == Phase.DONE && report.estimate().rowsRead() > 0) {
+                shownDoubt = Math.max(FADING * shownDoubt, basis.stepsPerShard() > 0 ? 0 : doubtShownBy(report));
+            }
             if (report.phase() == Phase.DONE && basis.stepsPerShard() > 0) {
                 double seconds = Math.max(
                         report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
@@ -54,7 +64,18 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
         }
         double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
         return new Speed(
-                rate.value(), overhead.value(), cold, Math.min(doubt, FIRST_GUESS.doubt), Footprint.diskDoubt(history));
+                rate.value(),
+                overhead.value(),
+                cold,
+                Math.max(Math.min(doubt, FIRST_GUESS.doubt), shownDoubt),
+                Footprint.diskDoubt(history));
+    }
+
+    /** One that says nothing of the speed, as it was paced or mostly expressions, still shows how far off an estimate can be. */
+    private static double doubtShownBy(MigrationReport report) {
+        double expected = report.estimate().seconds();
+        double took = report.elapsedMillis() / 1000.0 - CostModel.FAILOVER_SECONDS;
+        return expected < LEAST_SECONDS_THAT_SHOW ? 0 : Math.min(MOST_DOUBT, Judge.MARGIN_OF_REMEDY * took / expected);
     }
 
     /** What so much work loses to cold code. */

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.planner.Plan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -83,6 +89,63 @@ class ExpressionCostsTest {
 
         assertThat(timed.seconds()).isGreaterThan(untimed.seconds());
         assertThat(timed.basis().stepsPerShard()).isCloseTo(untimed.basis().stepsPerShard(), withinPercentage(1));
+    }
+
+    /** As on a cluster with many more shards than cores, which may never make a change of another kind. */
+    @Test
+    void oneThatPassedItsBoundWidensTheNextBound() {
+        Estimate estimate = mostlyExpressions();
+        double took = 2 * estimate.upperSeconds();
+
+        Speed speed = Speed.learntFrom(List.of(finished(estimate, took)));
+
+        assertThat(CostModel.upperSeconds(estimate.seconds(), 0, speed)).isBetween(took, 2 * took);
+        assertThat(speed.stepsPerSecond()).isEqualTo(Speed.learntFrom(List.of()).stepsPerSecond());
+    }
+
+    @Test
+    void oneThatOnlyMetAFailoverDoesNot() {
+        Estimate estimate = mostlyExpressions();
+
+        assertThat(Speed.learntFrom(List.of(finished(estimate, estimate.seconds() + 6))))
+                .isEqualTo(Speed.learntFrom(List.of()));
+    }
+
+    /** It may have waited for something else, such as a large load. */
+    @Test
+    void aWideBoundIsLimitedAndNarrowsAgain() {
+        Estimate estimate = mostlyExpressions();
+        var history = new ArrayList<>(List.of(finished(estimate, 1_000 * estimate.seconds())));
+        assertThat(Speed.learntFrom(history).doubt()).isLessThanOrEqualTo(30);
+
+        history.addAll(Collections.nCopies(8, finished(estimate, estimate.seconds())));
+        assertThat(Speed.learntFrom(history)).isEqualTo(Speed.learntFrom(List.of()));
+    }
+
+    private Estimate mostlyExpressions() {
+        return forecast(CALL, Budget.UNLIMITED, clock(_ -> 10 * COLD_NANOS)).estimate();
+    }
+
+    private static MigrationReport finished(Estimate estimate, double seconds) {
+        return new MigrationReport(
+                1,
+                "ann",
+                Phase.DONE,
+                "",
+                List.of(),
+                List.of(),
+                List.of(),
+                estimate,
+                0,
+                (long) (1000 * seconds),
+                0,
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                List.of(),
+                0,
+                List.of());
     }
 
     private double pace(String expression, LongSupplier clock) {

@@ -300,6 +300,41 @@ class KnownBudgetBugsTest {
         assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
 
+    /** The groups stay, so no store is freed, but the aggregate that they lose took as much as the one that they gain. */
+    @Test
+    void norIsOneThatReplacesAnAggregateInPlace() {
+        loadScans();
+        rig.migrate(rig.plan(with("SELECT parcel, max(kg) FROM scans GROUP BY 1")));
+        Plan plan = rig.plan(with("SELECT parcel, max(depot) FROM scans GROUP BY 1"));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, store -> store.equals(scans) ? 700_000.0 : 10_000.0));
+
+        Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
+
+        assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    /** The ranking stays, and goes over to a wider index that the live graph lacks. */
+    @Test
+    void whatIsFreedIsCountedThoughAStoreThatStaysReadsANewOne() {
+        loadScans();
+        rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
+        String graph = with("SELECT kg, score FROM scans JOIN audits USING (depot) ORDER BY 1, 2 LIMIT 3");
+        rig.migrate(rig.plan(graph));
+        Plan plan = rig.plan(graph + """
+                CREATE MATERIALIZED VIEW parcels AS SELECT parcel, sum(kg * score) FROM scans JOIN audits USING (depot) GROUP BY 1;
+                CREATE MATERIALIZED VIEW weights AS SELECT kg, max(score) FROM v GROUP BY 1;
+                """);
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, store -> store.equals(scans) ? 700_000.0 : 100.0));
+
+        Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
+
+        assertThat(forecast.leastLoadAfter()).isPositive();
+    }
+
     /** The command line retains the old version unless it is told not to. */
     @Test
     void norBecauseTheOldStateIsRetainedForAWhile() {
