@@ -42,8 +42,22 @@ and then for that many changes (`AnnouncedEnds`).
 
 **Tests.** `CutsTest`, `KafkaSourceIT.aTransactionThatDebeziumHasEndedWaitsForAPartitionThatHasStalled`. Both write Debezium's records by hand; no real connector was run.
 
-**Cost.** The topic of transactions is read whole, from its last 65,536 records on, and the last 32,768 ends stay in memory. A source whose changes are filtered
-on their way stands still for a minute in each hour, and after each failover. So may one whose connector sends a part of a transaction again after a restart.
+**Cost.** The topic of transactions is read whole, from its last 65,536 records on, and the last 32,768 ends stay in memory.
+
+## Waits in vain
+**How it showed.** That wait also held up sources whose changes had all come, for a minute, and then left them without it for an hour:
+- after a table or a column was added, as one topic was read from its beginning and the others' share of recent transactions had long landed;
+- after a backlog of a few thousand transactions, as a busy partition's oldest were forgotten before they were counted;
+- behind a filter, or with an end that was lost, however many later transactions had arrived.
+
+**Fix.** Counts are forgotten in the first two cases. And partitions keep their order: a change is not awaited once every partition of its topic has a later transaction,
+nor an end once a later transaction has one.
+
+**Tests.** `CutsTest`, `KafkaSourceIT.aTableThatIsAddedDoesNotWaitForChangesOfOthersThatHaveLanded`.
+
+**Still open.** While some partition of the topic is idle, a change that never comes cannot be told from one that is late. That is so behind a filter, if a connector sends a part of a transaction
+again after a restart, and just after an upgrade if 40f579d had landed a part. The source is then behind for a minute, at most once an hour and once after each failover.
+We kept the wait, as without it a stalled partition gives a wrong answer. A partition that is stalled at the very moment when a table is added still splits its transaction.
 
 ## What no reader can tell
 Take two histories. In one, a transaction has a single change, and then the database is idle. In the other it has two, and the connector stalls after the first. Without

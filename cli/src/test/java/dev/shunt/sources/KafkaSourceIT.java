@@ -45,6 +45,8 @@ class KafkaSourceIT {
             CREATE TABLE hindered (id INT);
             CREATE TABLE stalling (id INT PRIMARY KEY);
             CREATE TABLE parts (id INT PRIMARY KEY);
+            CREATE TABLE early (id INT PRIMARY KEY);
+            CREATE TABLE late (id INT PRIMARY KEY);
             CREATE TABLE elected (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
@@ -499,6 +501,30 @@ class KafkaSourceIT {
         producer.send(new ProducerRecord<>(topic, 1, null, change.formatted(8, 3)))
                 .get();
         rig.awaitRows("SELECT id FROM parts ORDER BY id", "1", "2", "3");
+    }
+
+    @Test
+    void aTableThatIsAddedDoesNotWaitForChangesOfOthersThatHaveLanded() throws Exception {
+        String change = """
+                {"op":"c","source":{"name":"yard","txId":7},"transaction":{"id":"7:500"},"after":{"id":1}}""";
+        for (String topic : List.of("yard.public.early", "yard.public.late", "yard.transaction")) {
+            broker.createTopic(topic, 1);
+        }
+        send("yard.public.early", null, change);
+        send("yard.public.late", null, change);
+        send("yard.transaction", null, """
+                {"status":"END","id":"7:600","data_collections":[{"data_collection":"public.early","event_count":1},
+                {"data_collection":"public.late","event_count":1}]}""");
+        var kafka = SourceRig.topic(broker, "yard.public.early", Format.DEBEZIUM, Optional.empty())
+                .kafka();
+        Map<String, String> one = Map.of("early", "yard.public.early");
+        rig.declare(Map.of("source", new SourceSpec(one, Optional.empty(), Optional.empty(), kafka)));
+        rig.awaitRows("TABLE early", "1");
+
+        Map<String, String> both = Map.of("early", "yard.public.early", "late", "yard.public.late");
+        rig.declare(Map.of("source", new SourceSpec(both, Optional.empty(), Optional.empty(), kafka)));
+
+        rig.awaitRows("TABLE late", "1");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -31,6 +32,10 @@ final class DatabaseTransactions {
     private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
     private final Set<String> announcers = new HashSet<>();
     private final AnnouncedEnds ends = new AnnouncedEnds();
+    /** By partition, the {@linkplain AnnouncedEnds#numberOf number} of the latest transaction in it that has ended. */
+    private final Map<TopicPartition, Long> reached = new HashMap<>();
+
+    private boolean beginsUnevenly;
     private Set<String> incomplete = Set.of();
     private Set<String> begun = Set.of();
 
@@ -48,18 +53,46 @@ final class DatabaseTransactions {
         return ends;
     }
 
+    /** Some topics are read from their beginning and others are not, so of earlier transactions only a part will come. */
+    void beginUnevenly() {
+        beginsUnevenly = true;
+    }
+
     /** Compares what has been added with the ends. It is for a moment at which all partitions have been read equally far. */
-    void countChanges(long nowMillis) {
+    void countChanges(Set<TopicPartition> partitions, long nowMillis) {
+        if (beginsUnevenly && ends.forgetCounts()) {
+            beginsUnevenly = false;
+        }
         var arrived = new HashMap<String, AnnouncedEnds.Arrived>();
         if (!announcers.isEmpty()) {
             runs.forEach((partition, own) -> own.forEach(run -> arrived.merge(
                     run.transaction,
                     new AnnouncedEnds.Arrived(Map.of(partition.topic(), run.changes), run.lastMillis),
                     AnnouncedEnds.Arrived::and)));
+            runs.forEach((partition, own) -> noteOrder(partition, own, arrived.keySet()));
         }
         // One that is known to go on may take as long as it likes.
         arrived.keySet().removeIf(this::isBegun);
-        incomplete = ends.incomplete(arrived, nowMillis);
+        incomplete = ends.incomplete(
+                arrived,
+                partitions.stream()
+                        .collect(Collectors.toMap(
+                                TopicPartition::topic, partition -> reached.getOrDefault(partition, 0L), Math::min)),
+                nowMillis);
+    }
+
+    /** Ends come in order, so one that is missing before a later transaction's will not come, and is not {@code awaited}. */
+    private void noteOrder(TopicPartition partition, Deque<Run> own, Set<String> awaited) {
+        boolean isFollowed = false;
+        for (Run run : own.reversed()) {
+            long number = ends.numberOf(run.transaction);
+            if (number > 0) {
+                reached.merge(partition, number, Math::max);
+                isFollowed = true;
+            } else if (isFollowed) {
+                awaited.remove(run.transaction);
+            }
+        }
     }
 
     /** Empty for the rows of a snapshot, and for whatever is not a change that names its transaction. */
@@ -98,7 +131,7 @@ final class DatabaseTransactions {
         Run before = goesOn ? own.removeLast() : new Run(transaction, offset, offset, 0, 0);
         own.add(new Run(transaction, before.from, offset + 1, before.changes + 1, sentMillis));
         if (own.size() > Math.max(MOST_RUNS / runs.size(), MOST_RUNS >> 7)) {
-            own.removeFirst();
+            ends.forgetCountsOf(own.removeFirst().transaction);
         }
     }
 

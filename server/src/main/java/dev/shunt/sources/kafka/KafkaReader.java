@@ -70,6 +70,9 @@ public final class KafkaReader {
                 .spec()
                 .tables()
                 .forEach((table, topic) -> topics.put(topic, open(spec, sink.target(table), topic)));
+        if (topics.values().stream().map(TopicProgress::isUnread).distinct().count() > 1) {
+            debezium.ifPresent(DatabaseTransactions::beginUnevenly);
+        }
     }
 
     /** Ends only by throwing. */

@@ -155,7 +155,8 @@ final class Scout {
     }
 
     private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {
-        database.ifPresent(transactions -> transactions.countChanges(System.currentTimeMillis()));
+        database.ifPresent(
+                transactions -> transactions.countChanges(current.ends.keySet(), System.currentTimeMillis()));
         Map<TopicPartition, Long> limits = database.map(
                         transactions -> transactions.firstUnfinished(current.settled, unfinished))
                 .orElse(Map.of());

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -102,10 +104,10 @@ class CutsTest {
         announce();
         debezium.add(LEFT, 0, "shop 7", NOW);
         debezium.add(LEFT, 1, "shop 8", NOW);
-        debezium.ends().add("shop", "8:900", Map.of("t", 1L), NOW);
         assertThat(heldAt(NOW + 5_000)).isEqualTo(Map.of(LEFT, 0L));
 
         debezium.ends().add("shop", "7:600", Map.of("t", 2L), NOW);
+        debezium.ends().add("shop", "8:900", Map.of("t", 1L), NOW);
         assertThat(heldAt(NOW + 50_000)).isEqualTo(Map.of(LEFT, 0L));
 
         debezium.add(RIGHT, 0, "shop 7", NOW);
@@ -135,6 +137,73 @@ class CutsTest {
         }
 
         assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @Test
+    void changesThatALaterTransactionHasOvertakenInEveryPartitionAreNotAwaited() {
+        announce();
+        debezium.add(LEFT, 0, "shop 7", NOW);
+        debezium.ends().add("shop", "7:1", Map.of("t", 2L), NOW);
+        debezium.add(LEFT, 1, "shop 8", NOW);
+        debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
+        assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
+
+        debezium.add(RIGHT, 0, "shop 9", NOW);
+        debezium.ends().add("shop", "9:1", Map.of("t", 1L), NOW);
+        assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A source waits a minute for a change that was filtered out, if one partition of its topic is idle",
+            withExceptions = AssertionError.class)
+    void aTransactionWithAChangeThatWasFilteredOutLandsWithinTenSeconds() {
+        announce();
+
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW + 10_000)).isFalse();
+    }
+
+    @Test
+    void anEarlierTransactionInAPartitionSaysNothingOfALaterOne() {
+        announce();
+        debezium.add(RIGHT, 0, "shop 6", NOW);
+        debezium.ends().add("shop", "6:1", Map.of("t", 1L), NOW);
+        debezium.add(LEFT, 0, "shop 7", NOW);
+        debezium.ends().add("shop", "7:1", Map.of("t", 2L), NOW);
+        debezium.add(LEFT, 1, "shop 8", NOW);
+        debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
+
+        assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
+    }
+
+    @Test
+    void anEndThatALaterOneHasOvertakenIsNotAwaited() {
+        announce();
+        debezium.add(LEFT, 0, "shop 7", NOW);
+        debezium.add(LEFT, 1, "shop 8", NOW);
+        debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
+
+        assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @Test
+    void changesThatALongBacklogHasPushedOutOfMemoryAreNotAwaited() {
+        announce();
+        int partitions = 128;
+        for (int number = 1; number < partitions; number++) {
+            debezium.add(new TopicPartition("t", number), 0, "shop 0", NOW);
+        }
+        for (int id = 0; id < 2_000; id++) {
+            debezium.ends().add("shop", id + ":1", Map.of("t", id == 0 ? partitions : 1L), NOW);
+            debezium.add(LEFT, id, "shop " + id, NOW);
+        }
+        Map<TopicPartition, Long> settled = IntStream.range(0, partitions)
+                .boxed()
+                .collect(Collectors.toMap(number -> new TopicPartition("t", number), _ -> 2_000L));
+
+        debezium.countChanges(settled.keySet(), NOW);
+
+        assertThat(debezium.firstUnfinished(settled, Map.of())).isEmpty();
     }
 
     @Test
@@ -170,7 +239,7 @@ class CutsTest {
 
     /** All that was added has settled. */
     private Map<TopicPartition, Long> heldAt(long millis) {
-        debezium.countChanges(millis);
+        debezium.countChanges(Set.of(LEFT, RIGHT), millis);
         return debezium.firstUnfinished(Map.of(LEFT, 9L, RIGHT, 9L), Map.of());
     }
 
