@@ -72,7 +72,11 @@ Until it is replaced, which waits for any hold, a right view can still fail on r
 their forms (`DoubtfulView`), also those in running migrations, and names them with each frontier whose version still has them (`WithheldViews`).
 A read is told that the view is catching up, as is one in the schema `held`, and `status` lists it. `FLUSH` does not wait for it. A hold makes way for the replacement, as for views that are set aside.
 
-**Test.** `SemanticsTest.aWrongViewWithNoStoreOfItsOwnIsNotReadUntilItIsReplaced`.
+At first an edit could get round this while the replacement waited. A view whose column was renamed counted as replaced, and a new reader took over
+the lack of a check. So a form has only the types of the columns, and readers of an unchecked view are withheld with it. While the replacement is refused,
+the view fails with the reason and is not said to be catching up.
+
+**Tests.** `SemanticsTest.aWrongViewWithNoStoreOfItsOwnIsNotReadUntilItIsReplaced` and the two before it, `OutdatedViewsTest`.
 
 **Costs.** The view cannot be read meanwhile, even if its rows were right. At level 1 a hold that is in the replacement's way is rolled back. The names travel as a group of
 no stores, so no format changes. A node that still runs 40f579d ignores that group and answers as it always did, as do all while such a node coordinates.
@@ -91,4 +95,18 @@ stores are this release's if the last epoch has the note and no later generation
 
 **Still open.** What the old release has really built must be thrown away, and level 1 can do that only by a rollback. A ledger of 40f579d gives a number that has ended to no
 other migration. One that took its place under a new number would go live after a coordinator of that release could have told the client that nothing was changed, which is worse.
-The note is also ignored while a migration runs in a graph that stores `CHAR` columns, since 40f579d can begin a wrong patch of those without publishing anything.
+40f579d can begin a wrong patch of `CHAR` columns without publishing anything. So the note has the first free store number, and in a graph that stores
+such columns it is ignored if a migration has begun since the last epoch (`SemanticsTest.soDoesOneInAGraphThatStoresCharsIfThisReleaseHasBegunIt` and the next).
+
+## A wrong patch of the first version went live
+**How it showed.** 40f579d held an edit of a join's key from a `CHAR(3)` to a `CHAR(5)`, in a graph that had never been edited. After the upgrade it was promoted, and a deleted row stayed in the view for good.
+
+**Cause.** Only the live version was asked whether a patch may have touched it, and a first version has had none.
+
+**Fix.** A running migration of that release that forks a store with a `CHAR` column begins again, or at level 1 is rolled back.
+
+**Test.** `OutdatedViewsTest.aPatchOfCharsIsSuspectThoughTheLiveVersionIsTheFirst`, `SemanticsTest.aPatchOfCharsThatAnotherReleaseMayHaveBegunIsThrownAway`.
+
+## A migration was admitted only to be rolled back
+At level 1, a view with a mended function cannot be built while 40f579d leads a shard, and cannot wait in the queue. It is now refused before it begins
+(`SemanticsTest.aMendedFunctionIsRefusedWhileSomeShardsLeaderRunsTheOldRelease`).

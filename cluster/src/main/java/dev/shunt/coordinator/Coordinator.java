@@ -90,7 +90,7 @@ final class Coordinator {
         var withheld = new WithheldViews(term, semantics, layouts, firstTick);
         reads = new ReadPoints(term, generations, withheld);
         var surveyor = new Surveyor(term, roster, pace.meter());
-        var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
+        var admissions = new Admissions(term, semantics, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, generations);
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);

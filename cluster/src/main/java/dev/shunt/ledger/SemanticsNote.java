@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Semantics;
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.protocol.Publication;
 import dev.shunt.value.Lists;
@@ -18,25 +19,38 @@ import java.util.TreeMap;
  * in a checkpoint of a later generation.
  */
 public final class SemanticsNote {
-    private static final SetAside OWN = of(Semantics.ofThisProcess());
+    private static final String OWN = reasonFor(Semantics.ofThisProcess());
 
     private SemanticsNote() {}
 
-    /** The groups to publish. */
-    public static List<SetAside> addedTo(List<SetAside> groups) {
-        return Lists.concatenate(groups, List.of(OWN));
+    /** The groups to publish. In place of a time, the note has the journal's first free number. */
+    public static List<SetAside> addedTo(List<SetAside> groups, int firstFreeNumber) {
+        var note = new SetAside(List.of(), SetAside.Cause.HEAVY_WRITE, OWN, firstFreeNumber, Optional.empty());
+        return Lists.concatenate(groups, List.of(note));
     }
 
     /** Whether every store in the checkpoint that is not set aside is as this process would have computed it. */
     public static boolean holdsIn(ClusterState state) {
         Publication last = state.published();
-        return last.setAside().contains(OWN)
+        return noteIn(last).isPresent()
                 && state.checkpoint().id().generation() <= last.epoch().generation();
     }
 
-    private static SetAside of(Semantics semantics) {
+    /** Whether a running migration's stores were there when the note was made. An earlier release may have planned later ones. */
+    public static boolean knowsOf(Plan plan, ClusterState state) {
+        return noteIn(state.published())
+                .filter(note -> plan.nextFreeNumber() <= note.sinceMillis())
+                .isPresent();
+    }
+
+    private static Optional<SetAside> noteIn(Publication publication) {
+        return publication.setAside().stream()
+                .filter(group -> group.stores().isEmpty() && group.reason().equals(OWN))
+                .findAny();
+    }
+
+    private static String reasonFor(Semantics semantics) {
         Identity hash = Identity.of(semantics.version() + " " + new TreeMap<>(semantics.zones()));
-        String reason = "semantics %016x%016x".formatted(hash.high(), hash.low());
-        return new SetAside(List.of(), SetAside.Cause.HEAVY_WRITE, reason, 0, Optional.empty());
+        return "semantics %016x%016x".formatted(hash.high(), hash.low());
     }
 }

@@ -111,7 +111,7 @@ class LedgerTest {
     @Test
     void aNoteOfSemanticsHoldsUntilAnotherReleaseHasPublishedOrSavedAnything() throws IOException {
         startGeneration();
-        publishWith(SemanticsNote.addedTo(List.of()));
+        publishWith(SemanticsNote.addedTo(List.of(), 1));
         recordCheckpoint();
         startGeneration();
         restart();
@@ -120,7 +120,7 @@ class LedgerTest {
         recordCheckpoint();
         assertThat(SemanticsNote.holdsIn(ledger.state())).isFalse();
 
-        publishWith(SemanticsNote.addedTo(List.of()));
+        publishWith(SemanticsNote.addedTo(List.of(), 1));
         assertThat(SemanticsNote.holdsIn(ledger.state())).isTrue();
         startGeneration();
         publishWith(List.of());

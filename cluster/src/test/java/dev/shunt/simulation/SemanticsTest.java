@@ -56,6 +56,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SemanticsTest {
     private static final Semantics OWN = Semantics.ofThisProcess();
+    private static final String CHARS = "SELECT amount::CHAR(9), count(*) FROM orders GROUP BY 1";
 
     @Test
     void whatAnotherReleaseComputedIsBuiltAgainOnce() {
@@ -247,13 +248,162 @@ class SemanticsTest {
     }
 
     @Test
+    void soDoesOneInAGraphThatStoresCharsIfThisReleaseHasBegunIt() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        long id = holdAViewOfChars(rehearsal);
+        List<StoreId> built = derivedStores(rehearsal);
+
+        failOver(rehearsal);
+
+        assertThat(rehearsal.cluster.state().journal().running(id)).isPresent();
+        assertThat(derivedStores(rehearsal)).isEqualTo(built);
+    }
+
+    @Test
+    void butNotIfItWasBegunAfterTheLastEpochAsAnotherReleaseMayHavePlannedIt() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        SimulatedCluster cluster = rehearsal.cluster;
+        rehearsal.await(cluster.operator.addView("chars", CHARS));
+        List<StoreId> built = derivedStores(rehearsal);
+        cluster.audits.migrations().expectOtherSemantics();
+        cluster.audits.migrations().expectReplanning();
+        var coordinator = cluster.log.leader().orElseThrow();
+        begin(
+                adding(
+                        "SELECT amount, count(*) FROM orders GROUP BY 1",
+                        cluster.state().journal()),
+                "extra",
+                rehearsal);
+        rehearsal.world.runUntil(
+                "its beginning",
+                Calm.PATIENCE,
+                () -> !cluster.state().journal().running().isEmpty());
+
+        rehearsal.crashAWhile(coordinator);
+        rehearsal.world.runFor(Duration.ofSeconds(40));
+
+        assertThat(derivedStores(rehearsal).containsAll(built)).isFalse();
+    }
+
+    /** It is the migration that brings the first store of them, so the live version is not in doubt. */
+    @Test
+    void aPatchOfCharsThatAnotherReleaseMayHaveBegunIsThrownAway() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        SimulatedCluster cluster = rehearsal.cluster;
+        String query = "SELECT customer, count(*)%s FROM orders WHERE amount > %d GROUP BY 1";
+        rehearsal.await(cluster.operator.addView("extra", query.formatted("", 1)));
+        var held = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        MigrationReport begun = rehearsal
+                .await(cluster.operator.offerView("extra", query.formatted(", max(amount::CHAR(9))", 2), held))
+                .migration()
+                .orElseThrow();
+        rehearsal.await(cluster.operator.follow(begun));
+        assertThat(OutdatedViews.perhapsPatchedWrongly(cluster.state().journal().live()))
+                .isEmpty();
+        assertThat(OutdatedViews.perhapsPatchesWrongly(rehearsal.migration().plan()))
+                .isTrue();
+        cluster.audits.migrations().cancelling(begun.id());
+
+        failOverAfterAnotherRelease(rehearsal);
+
+        assertThat(cluster.state().journal().running(begun.id())).isEmpty();
+    }
+
+    private static long holdAViewOfChars(Rehearsal rehearsal) {
+        var operator = rehearsal.cluster.operator;
+        rehearsal.await(operator.addView("extra", CHARS));
+        var held = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        MigrationReport begun = rehearsal
+                .await(operator.offerView("extra", CHARS.replace("count(*)", "count(*), sum(customer)"), held))
+                .migration()
+                .orElseThrow();
+        return rehearsal.await(operator.follow(begun)).id();
+    }
+
+    @Test
+    void aMendedFunctionIsRefusedWhileSomeShardsLeaderRunsTheOldRelease() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        rehearsal.cluster.traffic.stop();
+        var usual = new PlanOptions(false, false, false, Optional.empty());
+
+        assertThat(refusalOf("SELECT count(*) FROM orders WHERE amount::text ~ '1'", usual, rehearsal))
+                .get(STRING)
+                .contains("different releases");
+        assertThat(refusalOf("SELECT count(*) FROM orders WHERE amount::text = '1'", usual, rehearsal))
+                .isEmpty();
+    }
+
+    @Test
+    void aHoldMakesWayForTheReplacementOfAWrongView() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        addWrongly("SELECT amount > 1 AS big FROM orders", "SELECT amount > 2 AS big FROM orders", rehearsal);
+        Journal journal = cluster.state().journal();
+        var sources = new ArrayList<>(journal.live().sources());
+        sources.add(new SourceFile("more.sql", "CREATE MATERIALIZED VIEW more AS SELECT big FROM extra;"));
+        var usual = new PlanOptions(false, false, false, Optional.empty());
+        // The audit knows no other cause for a rollback, where nothing is set aside.
+        cluster.audits.migrations().cancelling(journal.lastMigration() + 1);
+        begin(new Planner().plan(journal.live(), sources, usual, journal.firstFreeNumber()), "more", true, rehearsal);
+        rehearsal.world.runFor(Duration.ofSeconds(2));
+
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+
+        Pinned first = pin(rehearsal);
+        assertThat(unreadableIn(first))
+                .containsAll(first.catalog().relations().keySet().stream()
+                        .filter(name -> name.endsWith("extra"))
+                        .toList())
+                .contains("extra");
+        rehearsal.world.runFor(Duration.ofSeconds(30));
+        assertThat(unreadableIn(pin(rehearsal))).isEmpty();
+        assertThat(outdatedViews(rehearsal)).isEmpty();
+    }
+
+    @Test
+    void aWrongViewWhoseReplacementIsRefusedSaysSoAndIsTriedAgain() {
+        var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        addWrongly("SELECT id * 2 AS n FROM orders GROUP BY 1", "SELECT id AS n FROM orders", rehearsal);
+        var isHuge = new AtomicBoolean(true);
+        rehearsal.enlargeSamples(_ -> isHuge.get(), 1e18);
+
+        failOver(rehearsal);
+
+        assertThat(unreadableIn(pin(rehearsal))).containsExactly("extra");
+        assertThat(rehearsal.await(rehearsal.cluster.operator.status()).setAside("extra"))
+                .hasValueSatisfying(group -> {
+                    assertThat(group.failed()).isTrue();
+                    assertThat(group.reason()).contains("more disk");
+                });
+        isHuge.set(false);
+        rehearsal.world.runFor(Duration.ofSeconds(60));
+        assertThat(unreadableIn(pin(rehearsal))).isEmpty();
+    }
+
+    @Test
     void aWrongViewWithNoStoreOfItsOwnIsNotReadUntilItIsReplaced() {
         var rehearsal = new Rehearsal(1, Setup.steady().atFirstFeatureLevel(), Definition.PLAIN);
+        GraphVersion right = addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", rehearsal);
+
+        rehearsal.crashAWhile(rehearsal.cluster.log.leader().orElseThrow());
+
+        Pinned first = pin(rehearsal);
+        assertThat(first.frontier().publication().version()).isEqualTo(right.number());
+        assertThat(unreadableIn(first)).containsExactly("extra");
+        rehearsal.world.runFor(Duration.ofSeconds(20));
+        Pinned later = pin(rehearsal);
+        assertThat(unreadableIn(later)).isEmpty();
+        assertThat(later.catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
+    }
+
+    /** As if another release had planned one text as this one plans another. Gives the version that would have been right. */
+    private static GraphVersion addWrongly(String text, String plannedAs, Rehearsal rehearsal) {
         rehearsal.cluster.traffic.stop();
         rehearsal.world.runFor(Duration.ofSeconds(5));
         Journal journal = rehearsal.cluster.state().journal();
-        GraphVersion right = adding("SELECT amount > 1 FROM orders", journal).next();
-        Plan plan = adding("SELECT amount > 2 FROM orders", journal);
+        GraphVersion right = adding(text, journal).next();
+        Plan plan = adding(plannedAs, journal);
         GraphVersion next = plan.next();
         var views = new HashMap<>(next.views());
         views.computeIfPresent(
@@ -267,17 +417,7 @@ class SemanticsTest {
                 "extra",
                 rehearsal);
         rehearsal.world.runFor(Duration.ofSeconds(2));
-
-        rehearsal.crashAWhile(rehearsal.cluster.log.leader().orElseThrow());
-
-        Pinned first = pin(rehearsal);
-        assertThat(first.frontier().publication().version()).isEqualTo(wrong.number());
-        assertThat(unreadableIn(first)).containsExactly("extra");
-        rehearsal.world.runFor(Duration.ofSeconds(20));
-        Pinned later = pin(rehearsal);
-        assertThat(unreadableIn(later)).isEmpty();
-        assertThat(later.catalog().relations().get("extra"))
-                .isEqualTo(right.catalog().relations().get("extra"));
+        return right;
     }
 
     @Test
@@ -398,7 +538,7 @@ class SemanticsTest {
         var other = new GraphVersion(
                 next.number(), now.sources(), next.catalog(), next.dataflow(), next.labels(), now.views(), 0);
         assertThat(OutdatedViews.of(other, new Planner(), plan.nextFreeNumber()))
-                .isEqualTo(new OutdatedViews(List.of("extra"), List.of(), Set.of()));
+                .isEqualTo(new OutdatedViews(List.of("extra"), List.of(), Set.of(), Set.of()));
         rehearsal.cluster.audits.migrations().expectReplanning();
         begin(
                 new Plan(plan.tables(), plan.transition(), other, plan.nextFreeNumber(), plan.work()),
@@ -496,7 +636,7 @@ class SemanticsTest {
         GraphVersion live = journal.live();
         var migration = new Migration(
                 journal.lastMigration() + 1,
-                new Submission("other", "", "ann", Optional.empty(), Optional.empty(), false, hold, 0),
+                new Submission("other-" + view, "", "ann", Optional.empty(), Optional.empty(), false, hold, 0),
                 plan,
                 PlanFootprint.of(live, plan, Set.of(view)),
                 List.of(),

@@ -38,9 +38,9 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
      * Views that must not be read, though none of their stores has stopped. The first feature level has no other place for
      * their names than a freeze, which its nodes ignore in a group without stores. No ledger holds such a group.
      */
-    public static SetAside withholding(List<String> views, String reason, long sinceMillis) {
+    public static SetAside withholding(List<String> views, Cause cause, String reason, long sinceMillis) {
         var names = new Freeze(CommitPoint.START, List.copyOf(views), Map.of(), 0);
-        return new SetAside(List.of(), Cause.HEAVY_WRITE, reason, sinceMillis, Optional.of(names));
+        return new SetAside(List.of(), cause, reason, sinceMillis, Optional.of(names));
     }
 
     /** The group that decides how a read of the table or view is answered. One that is withheld is not read at a freeze either. */

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a version that 40f579d has planned. Its text lies beside it. */
 class OutdatedViewsTest {
@@ -63,9 +66,68 @@ class OutdatedViewsTest {
     void oneWithNoStoreOfItsOwnIsKnownInEachVersionUntilItIsPlannedAgain() {
         Plan again = new Planner().plan(old, old.sources(), OutdatedViews.OPTIONS, FREE_NUMBER);
 
-        assertThat(DoubtfulView.of("stateless", old).isIn(addingAView().next())).isTrue();
-        assertThat(outdatedIn(old).doubtful())
-                .noneMatch(view -> DoubtfulView.of(view, old).isIn(again.next()));
+        assertThat(withheldIn(addingAView().next())).contains("stateless");
+        assertThat(withheldIn(again.next())).isEmpty();
+    }
+
+    @Test
+    void soItIsIfAColumnOfItIsRenamed() {
+        List<SourceFile> sources = old.sources().stream()
+                .map(file -> new SourceFile(file.path(), file.text().replace("AS name", "AS title")))
+                .toList();
+        GraphVersion next =
+                new Planner().plan(old, sources, PlannerRig.USUAL, FREE_NUMBER).next();
+
+        assertThat(outdatedIn(next).doubtful()).contains("stateless");
+        assertThat(withheldIn(next)).contains("stateless");
+    }
+
+    @Test
+    void soIsANewReaderOfItWhichLacksTheSameCheck() {
+        var sources = new ArrayList<>(old.sources());
+        sources.add(new SourceFile("more.sql", "CREATE MATERIALIZED VIEW named AS SELECT count(name) FROM stateless;"));
+        GraphVersion next =
+                new Planner().plan(old, sources, PlannerRig.USUAL, FREE_NUMBER).next();
+
+        assertThat(outdatedIn(next).doubtful()).contains("named");
+        assertThat(withheldIn(next))
+                .containsExactlyInAnyOrderElementsOf(outdatedIn(next).doubtful());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"40f579d", "40f579d-unchecked", "40f579d-no-clock"})
+    void exactlyTheDoubtfulViewsAreWithheldAndNoneOnceReplaced(String name) throws IOException {
+        old = version(name);
+        Plan again = new Planner().plan(old, old.sources(), OutdatedViews.OPTIONS, FREE_NUMBER);
+
+        assertThat(withheldIn(old))
+                .containsExactlyInAnyOrderElementsOf(outdatedIn(old).doubtful());
+        assertThat(withheldIn(again.next())).isEmpty();
+    }
+
+    @Test
+    void aPatchOfCharsIsSuspectThoughTheLiveVersionIsTheFirst() {
+        String graph = """
+                CREATE TABLE parcels (id INT PRIMARY KEY, size INT, code CHAR(3));
+                CREATE MATERIALIZED VIEW counts AS SELECT %s, count(*) FROM parcels WHERE id > %d GROUP BY 1;""";
+        for (String key : List.of("code", "size")) {
+            var planner = new Planner();
+            List<SourceFile> first = List.of(new SourceFile("a.sql", graph.formatted(key, 1)));
+            GraphVersion live =
+                    planner.plan(GraphVersion.EMPTY, first, PlannerRig.USUAL, 1).next();
+            List<SourceFile> second = List.of(new SourceFile("a.sql", graph.formatted(key, 2)));
+
+            assertThat(OutdatedViews.perhapsPatchedWrongly(live)).isEmpty();
+            assertThat(OutdatedViews.perhapsPatchesWrongly(planner.plan(live, second, PlannerRig.USUAL, FREE_NUMBER)))
+                    .isEqualTo(key.equals("code"));
+        }
+    }
+
+    /** By a coordinator that has found the old version. */
+    private Set<String> withheldIn(GraphVersion later) {
+        return outdatedIn(old).formsIn(old).stream()
+                .flatMap(view -> view.withheldIn(later).stream())
+                .collect(Collectors.toSet());
     }
 
     @Test

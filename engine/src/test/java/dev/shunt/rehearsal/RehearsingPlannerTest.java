@@ -122,7 +122,12 @@ class RehearsingPlannerTest {
                 "status = 'paid' AND md5(status) = md5('a secret')",
                 "EXISTS (SELECT 1 FROM (SELECT 'paid' AS s FROM other) o WHERE md5(s) = md5('a secret'))",
                 "EXISTS (SELECT 1 FROM (SELECT 'paid' AS s FROM other) o WHERE md5(s || '!') = md5('a secret'))",
-                "EXISTS (SELECT 1 FROM (VALUES (1), (2), (3)) v (n) WHERE md5((n + 100)::text) = md5('a secret'))"
+                "EXISTS (SELECT 1 FROM (VALUES (1), (2), (3)) v (n) WHERE md5((n + 100)::text) = md5('a secret'))",
+                "md5(status) IS NULL OR md5(md5(status)) = md5('a secret')",
+                "shop = 7 AND md5(shop::text || 'x') = md5('a secret')",
+                "md5(CASE WHEN shop > 3 THEN 'a' || 'b' ELSE upper('c') END) = md5('a secret')",
+                "md5(coalesce(status, 'none')) > 'c' AND md5(status) = md5('a secret')",
+                "EXISTS (SELECT 1 FROM (SELECT 'paid' AS s, id FROM other) o WHERE o.id = shop AND (md5(s || '!') <> md5('a secret')) = (amount > 5))"
             })
     void aHashThatThePlannerComputesIsNoDifference(String filter) {
         assertThat(rehearse(plan(planner, filter))).isInstanceOf(RehearsalOutcome.Passed.class);

@@ -23,10 +23,11 @@ import java.util.Set;
  * rows that SQL leaves open, unless it is one of the {@link UncheckedViews}.
  *
  * @param doubtful the views that lack this proof
+ * @param unchecked those of them that may lack a check, as then does any view that reads one
  * @param stores theirs, which must not be used any more
  */
-public record OutdatedViews(List<String> views, List<String> doubtful, Set<StoreId> stores) {
-    public static final OutdatedViews NONE = new OutdatedViews(List.of(), List.of(), Set.of());
+public record OutdatedViews(List<String> views, List<String> doubtful, Set<String> unchecked, Set<StoreId> stores) {
+    public static final OutdatedViews NONE = new OutdatedViews(List.of(), List.of(), Set.of(), Set.of());
 
     /** A version's own text is planned again only with these. Nothing was edited, so nothing is refreshed for that. */
     public static final PlanOptions OPTIONS = new PlanOptions(true, false, false, Optional.empty());
@@ -50,7 +51,14 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
                 .toList();
         var stores = new LinkedHashSet<StoreId>();
         doubtful.forEach(view -> stores.addAll(storesToStop(view, doubtful, version, plan.next())));
-        return new OutdatedViews(views, doubtful, stores);
+        return new OutdatedViews(views, doubtful, unchecked, stores);
+    }
+
+    /** The doubtful ones as they are in the version in which they were found. */
+    public List<DoubtfulView> formsIn(GraphVersion version) {
+        return doubtful.stream()
+                .map(view -> new DoubtfulView(view, DoubtfulView.Form.of(view, version), unchecked.contains(view)))
+                .toList();
     }
 
     /** Those that it would no longer read. If it only reads them wrongly, then those that no other view needs. */
@@ -87,7 +95,9 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
 
     private static boolean hasOneForm(String view, GraphVersion one, GraphVersion other) {
         return one.views().get(view).equals(other.views().get(view))
-                && one.catalog().fields(view).equals(other.catalog().fields(view));
+                && DoubtfulView.Form.of(view, one)
+                        .types()
+                        .equals(DoubtfulView.Form.of(view, other).types());
     }
 
     /** Before semantics were recorded, a patch could leave rows that differed only in padding. Nothing says if one did. */
@@ -96,6 +106,14 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Store
                 .filter(store -> version.number() > 1 && hasColumnOf(store, Type.Kind.CHAR))
                 .map(Store::id)
                 .toList();
+    }
+
+    /** The same for a migration that is still running, whose version may be the first with a patch. */
+    public static boolean perhapsPatchesWrongly(Plan plan) {
+        return plan.transition().stores().stream()
+                .anyMatch(store -> store instanceof Store.Derived derived
+                        && derived.forkOf().isPresent()
+                        && hasColumnOf(store, Type.Kind.CHAR));
     }
 
     static boolean hasColumnOf(Store store, Type.Kind kind) {

@@ -373,7 +373,7 @@ public final class FakeDatabase implements Database {
     }
 
     public void withhold(String view) {
-        setAside = List.of(SetAside.withholding(List.of(view), "it is in doubt", 0));
+        setAside = List.of(SetAside.withholding(List.of(view), SetAside.Cause.HEAVY_WRITE, "it is in doubt", 0));
     }
 
     private final class ListLoad implements Load {

@@ -357,7 +357,7 @@ final class EpochDriver {
                             .map(MigrationBuild::migration)
                             .toList(),
                     term.shape().featureLevel() == Format.FIRST_FEATURE_LEVEL
-                            ? SemanticsNote.addedTo(setAside)
+                            ? SemanticsNote.addedTo(setAside, work.journal().firstFreeNumber())
                             : setAside);
             long now = term.loop().wallMillis();
             workers.record(

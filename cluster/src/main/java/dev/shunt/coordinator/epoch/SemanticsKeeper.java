@@ -17,6 +17,7 @@ import dev.shunt.planner.DoubtfulView;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.OutdatedViews;
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.Format;
@@ -69,6 +70,10 @@ public final class SemanticsKeeper {
     private Optional<Outdated> outdated = Optional.empty();
     private Optional<Inheritance> inheritance = Optional.empty();
     private Optional<Semantics> recorded = Optional.empty();
+    private Optional<String> refusedReplacement = Optional.empty();
+    /** Read while plans are made. */
+    private volatile List<Semantics> ofOtherLeaders = List.of();
+
     private boolean busy;
     private boolean adopted;
     private boolean disputed;
@@ -115,8 +120,12 @@ public final class SemanticsKeeper {
         Semantics logged = term.ledger().semantics();
         boolean isNoted = logged.equals(Semantics.UNRECORDED)
                 && SemanticsNote.holdsIn(term.state())
-                && (journal.inTransition().isEmpty()
-                        || OutdatedViews.perhapsPatchedWrongly(journal.live()).isEmpty());
+                && journal.inTransition().stream()
+                        .map(RunningMigration::plan)
+                        .filter(plan -> !SemanticsNote.knowsOf(plan, term.state()))
+                        .noneMatch(plan -> OutdatedViews.perhapsPatchesWrongly(plan)
+                                || !OutdatedViews.perhapsPatchedWrongly(journal.live())
+                                        .isEmpty());
         return isNoted ? own.inheritingPlans() : logged;
     }
 
@@ -131,14 +140,37 @@ public final class SemanticsKeeper {
             return false;
         }
         var stores = new LinkedHashSet<StoreId>();
-        leaders.stream()
+        ofOtherLeaders = leaders.stream()
                 .flatMap(node -> answers.get(node).differing.stream())
                 .distinct()
-                .forEach(other -> stores.addAll(disputedWith(other)));
+                .toList();
+        ofOtherLeaders.forEach(other -> stores.addAll(disputedWith(other)));
         disputed = !stores.isEmpty();
         leadersAgree =
                 leaders.stream().allMatch(node -> answers.get(node).differing.isEmpty());
         return isRidOf(stores, Set.of(), MIXED);
+    }
+
+    /** Present if the plan would be rolled back at once, as the first feature level cannot make it wait. Safe from any thread. */
+    public Optional<String> refusal(Plan plan, GraphVersion live) {
+        Dataflow transition = plan.transition();
+        boolean wouldBeRolledBack = !canRecord()
+                && ofOtherLeaders.stream()
+                        .anyMatch(other -> !builtOn(own.disputedWith(other, transition), live, transition)
+                                .isEmpty());
+        return wouldBeRolledBack
+                ? Optional.of("A view could not be built, because " + MIXED
+                        + ". Nothing was changed.\nApply it again once all nodes run the new release.")
+                : Optional.empty();
+    }
+
+    /** Those of the stores and their readers that are not live, or not as they are. */
+    private static List<StoreId> builtOn(Collection<StoreId> stores, GraphVersion version, Dataflow dataflow) {
+        Map<StoreId, Store> live = version.dataflow().storesById();
+        Map<StoreId, Store> planned = dataflow.storesById();
+        return Downstream.of(stores, List.of(dataflow)).stream()
+                .filter(store -> !Objects.equals(live.get(store), planned.get(store)))
+                .toList();
     }
 
     private boolean canRecord() {
@@ -154,10 +186,14 @@ public final class SemanticsKeeper {
         } else if (outdated.isPresent() && outdated.get().revision == journal.revision()) {
             Set<StoreId> stores = disputedWith(before);
             stores.addAll(outdated.get().live.stores());
+            var migrations = new HashSet<>(outdated.get().migrations);
             if (before.equals(Semantics.UNRECORDED)) {
+                journal.inTransition().stream()
+                        .filter(current -> OutdatedViews.perhapsPatchesWrongly(current.plan()))
+                        .forEach(current -> migrations.add(current.migration().id()));
                 stores.addAll(OutdatedViews.perhapsPatchedWrongly(journal.live()));
             }
-            adopted = isRidOf(stores, outdated.get().migrations, CHANGED);
+            adopted = isRidOf(stores, migrations, CHANGED);
             var found = new Inheritance(
                     outdated.get().live,
                     journal.running().stream()
@@ -189,6 +225,15 @@ public final class SemanticsKeeper {
                 .orElse(Set.of());
     }
 
+    /** Why the last attempt to replace the doubtful views did not begin. */
+    public Optional<String> refusedReplacement() {
+        return refusedReplacement;
+    }
+
+    public void triedToReplace(Optional<String> refusal) {
+        refusedReplacement = refusal;
+    }
+
     public void plannedAgain() {
         inheritance = Optional.empty();
     }
@@ -216,7 +261,7 @@ public final class SemanticsKeeper {
 
     private OutdatedViews examine(GraphVersion version, Journal journal, Set<DoubtfulView> doubtful) {
         OutdatedViews found = outdatedIn(version, journal);
-        found.doubtful().forEach(view -> doubtful.add(DoubtfulView.of(view, version)));
+        doubtful.addAll(found.formsIn(version));
         return found;
     }
 
@@ -247,11 +292,7 @@ public final class SemanticsKeeper {
         }
         Journal journal = term.state().journal();
         Dataflow dataflow = journal.dataflow();
-        Map<StoreId, Store> live = journal.live().dataflow().storesById();
-        Map<StoreId, Store> planned = dataflow.storesById();
-        List<StoreId> built = Downstream.of(stores, List.of(dataflow)).stream()
-                .filter(store -> !Objects.equals(live.get(store), planned.get(store)))
-                .toList();
+        List<StoreId> built = builtOn(stores, journal.live(), dataflow);
         long now = term.loop().wallMillis();
         for (RunningMigration current : journal.inTransition()) {
             long id = current.migration().id();

@@ -8,6 +8,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
@@ -66,6 +67,7 @@ public final class Admissions {
 
     private final LeaderTerm term;
     private final Surveyor surveyor;
+    private final SemanticsKeeper semantics;
     private final Planner planner;
     private final RequestPlanner requests;
     private final Executor background;
@@ -113,8 +115,10 @@ public final class Admissions {
         }
     }
 
-    public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
+    public Admissions(
+            LeaderTerm term, SemanticsKeeper semantics, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
+        this.semantics = semantics;
         this.surveyor = surveyor;
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
@@ -255,7 +259,10 @@ public final class Admissions {
             PlannedChange planned) {
         Plan plan = planned.plan();
         Optional<String> tooNew = term.tooNew(plan)
-                .or(() -> FirstClock.refusal(planned, request.options().hold(), journal.live(), term.shape()));
+                .or(() -> FirstClock.refusal(planned, request.options().hold(), journal.live(), term.shape()))
+                .or(() -> planned.edits().isEmpty() || beginsAgain(journal, request)
+                        ? Optional.empty()
+                        : semantics.refusal(plan, journal.live()));
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, tooNew.get()));
         }

@@ -118,6 +118,7 @@ public final class Replanning {
                 apply.apply(request),
                 reply -> {
                     busy = false;
+                    semantics.triedToReplace(reply.problem().map(SetAsideRebuilds::gistOf));
                     reply.problem()
                             .ifPresent(problem -> LOG.warn(
                                     "the views that another release has planned stay so for now: {}",

@@ -254,6 +254,10 @@ public final class SetAsideRebuilds {
                 });
     }
 
+    static String gistOf(Problem refusal) {
+        return refusal.message().lines().limit(2).map(String::strip).collect(Collectors.joining(" "));
+    }
+
     /** The views must not go on saying that they are catching up. */
     private void giveUp(List<SetAside> groups, Problem refusal) {
         List<StoreId> stores = groups.stream()
@@ -261,8 +265,7 @@ public final class SetAsideRebuilds {
                 .flatMap(group -> group.stores().stream())
                 .toList();
         if (!stores.isEmpty()) {
-            String reason = "a write made it too large to build again: "
-                    + refusal.message().lines().limit(2).map(String::strip).collect(Collectors.joining(" "));
+            String reason = "a write made it too large to build again: " + gistOf(refusal);
             LOG.error("the views that are set aside have failed, because {}", reason);
             term.afterwards(
                     term.append(new Step.SetAsideStores(

@@ -65,10 +65,14 @@ public final class Layouts {
     }
 
     public GraphVersion graph(long version) {
-        review();
-        return Optional.ofNullable(recent.get(version))
+        return graphIfKept(version)
                 .orElseThrow(() -> new SqlException(
                         SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
+    }
+
+    Optional<GraphVersion> graphIfKept(long version) {
+        review();
+        return Optional.ofNullable(recent.get(version));
     }
 
     private Issued find(FetchLayout request) {

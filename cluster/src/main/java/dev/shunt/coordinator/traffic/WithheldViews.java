@@ -5,11 +5,13 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.RunningMigration;
-import dev.shunt.planner.DoubtfulView;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Publication;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -39,33 +41,51 @@ public final class WithheldViews {
     /** For the names of that epoch's version, and of those that it holds. */
     public List<SetAside> at(Publication publication) {
         return Stream.of(
-                        SetAside.withholding(doubtfulAt(publication), PLANNED_OTHERWISE, sinceMillis),
-                        SetAside.withholding(firstTick.awaitedBy(publication), NO_TICKS, sinceMillis))
+                        doubtfulAt(publication),
+                        SetAside.withholding(
+                                firstTick.awaitedBy(publication), SetAside.Cause.HEAVY_WRITE, NO_TICKS, sinceMillis))
                 .filter(group -> !group.withheld().isEmpty())
                 .toList();
     }
 
-    private List<String> doubtfulAt(Publication publication) {
-        var names = new ArrayList<String>();
-        for (DoubtfulView view : semantics.doubtful()) {
-            GraphVersion version = layouts.graph(publication.version());
-            if (view.isIn(version)) {
-                names.add(view.name());
-            }
-            if (!publication.held().isEmpty() && view.isIn(heldVersionOf(view, publication, version))) {
-                names.add(Catalog.held(view.name()));
-            }
+    private SetAside doubtfulAt(Publication publication) {
+        var names = new TreeSet<String>();
+        if (!semantics.doubtful().isEmpty()) {
+            // Behind a long load, the last whole epoch can be many versions old.
+            layouts.graphIfKept(publication.version())
+                    .ifPresentOrElse(
+                            version -> names.addAll(doubtfulIn(version)),
+                            () -> semantics.doubtful().forEach(view -> names.add(view.name())));
+            heldDoubtful(publication, names).forEach(view -> names.add(Catalog.held(view)));
         }
+        Optional<String> refusal = semantics.refusedReplacement();
+        return SetAside.withholding(
+                List.copyOf(names),
+                refusal.isPresent() ? SetAside.Cause.TOO_LARGE : SetAside.Cause.HEAVY_WRITE,
+                PLANNED_OTHERWISE
+                        + refusal.map(why -> ", and its replacement was refused: " + why)
+                                .orElse(""),
+                sinceMillis);
+    }
+
+    /** Each name is as the hold has it that changes it, or else as it is live. */
+    private Set<String> heldDoubtful(Publication publication, Set<String> live) {
+        var names = new HashSet<String>(publication.held().isEmpty() ? Set.of() : live);
+        publication.held().stream()
+                .flatMap(id -> term.state().journal().running(id).stream())
+                .map(RunningMigration::migration)
+                .forEach(hold -> {
+                    names.removeAll(hold.footprint().changed());
+                    doubtfulIn(hold.plan().next()).stream()
+                            .filter(hold.footprint().changed()::contains)
+                            .forEach(names::add);
+                });
         return names;
     }
 
-    private GraphVersion heldVersionOf(DoubtfulView view, Publication publication, GraphVersion otherwise) {
-        return publication.held().stream()
-                .flatMap(id -> term.state().journal().running(id).stream())
-                .map(RunningMigration::migration)
-                .filter(hold -> hold.footprint().changed().contains(view.name()))
-                .map(hold -> hold.plan().next())
-                .findFirst()
-                .orElse(otherwise);
+    private List<String> doubtfulIn(GraphVersion version) {
+        return semantics.doubtful().stream()
+                .flatMap(view -> view.withheldIn(version).stream())
+                .toList();
     }
 }
