@@ -43,6 +43,8 @@ With 57 MB of defaults, or 960,000 columns, the graph went live, and the next st
 **Fix.** What binding keeps counts against the planning allowance (`BoundSize`): what constants reserve, as they do in a query, 200 bytes for a column, and four times a default. On such a node that allows 30 MB of defaults,
 or 630,000 columns; 480,000 were seen to work. Loading a live graph is not judged, and nor is a change that only drops.
 
+A row that is compared with a long list of rows is bound again for each, and a text of megabytes is allowed millions of such terms. Beyond 200,000 terms, each that is bound again now reserves 150 bytes, in statements too.
+
 **Test.** `PlanningAllowanceTest.soIsTheBindingOfConstantsAndStars`.
 
 **Cost.** A graph that is over this limit already can only be cut down, and its backup needs nodes with more memory. The refusal says so.

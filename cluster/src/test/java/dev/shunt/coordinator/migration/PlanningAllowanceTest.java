@@ -50,6 +50,8 @@ class PlanningAllowanceTest {
                 each(4, "CREATE TABLE u%d (id INT PRIMARY KEY, c TEXT DEFAULT '" + "x".repeat(100_000) + "');", ""),
                 "CREATE VIEW v AS SELECT id FROM t WHERE a IN (%s);".formatted(each(60, "1%de20000", ",")),
                 "CREATE VIEW v AS SELECT id FROM t WHERE a = ANY ('{%s1}'::INT[]);".formatted("1,".repeat(30_000)),
+                "/*%s*/ CREATE VIEW v AS SELECT id FROM t WHERE (concat(%sa), b) IN (%s);"
+                        .formatted(" ".repeat(100_000), "a,".repeat(90), each(2_500, "('x', %d)", ",")),
                 "CREATE TABLE u (%s);".formatted(each(200, "c%d INT", ","))
                         + each(40, "CREATE VIEW v%d AS SELECT * FROM u;", ""));
     }

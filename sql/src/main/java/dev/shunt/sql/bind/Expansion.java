@@ -6,6 +6,8 @@ import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,18 +23,29 @@ final class Expansion {
     private static final int MAX_COLUMNS = 1664;
     private static final int MAX_ADDED_TERMS = 200_000;
     private static final int TERMS_PER_CHARACTER = 4;
+    private static final int TERMS_RESERVED_AT_ONCE = 1 << 10;
+    private static final long BYTES_PER_TERM = 150;
 
     /** How many operators a relation has, and how many terms each of its columns, once all is written out. */
     private record Size(int operators, List<Long> columns) {}
 
     private final IdentityHashMap<Relation, Size> known = new IdentityHashMap<>();
+    private final BitSet offsetsBound = new BitSet();
     private long termsBound;
+    private long repeatedTerms;
     private int furthestOffset;
 
     void countTerm(int offset) {
         furthestOffset = Math.max(furthestOffset, offset);
         if (++termsBound > MAX_ADDED_TERMS + (long) TERMS_PER_CHARACTER * furthestOffset) {
             throw new SourceError(offset, SqlState.LIMIT_EXCEEDED, tooLarge().getMessage());
+        }
+        // A long text is allowed millions of terms, and its own are all that its tokens have paid for.
+        if (termsBound > MAX_ADDED_TERMS) {
+            if (offsetsBound.get(offset) && ++repeatedTerms % TERMS_RESERVED_AT_ONCE == 0) {
+                Supervision.reserve(TERMS_RESERVED_AT_ONCE * BYTES_PER_TERM);
+            }
+            offsetsBound.set(offset);
         }
     }
 
