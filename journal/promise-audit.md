@@ -634,3 +634,8 @@ The other two are wrong themselves. Both copies are reviewed below.
 
 `self_check` has both records, and catches all 30. `storm` and the doctored `pauses` are judged as in the table above.
 Neither the old nor the new check sees ranges that are redone before a view's first backfill has finished. `ResumeTest` does.
+
+**`mixture` was run once more at 0b61aa9d**, with the same seed, on four cores, at a load average of about 110. There was no wrong answer and no lost write. P50 held: the cluster was
+healthy 17 and 29 s after the kills of all. P6 held under the tightened check. Two breaches remain, which were not traced:
+- **P3, P10 and P25.** After the coordinator was paused beside a `COPY`, views lacked a write for 10.9 s, and a transaction on the counter waited 12.6 s.
+- **P5 and P34.** One `apply` had not ended after 240 s. It was queued for half of that, met a pause and a kill of all, and went live a second later.
