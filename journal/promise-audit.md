@@ -639,3 +639,15 @@ Neither the old nor the new check sees ranges that are redone before a view's fi
 healthy 17 and 29 s after the kills of all. P6 held under the tightened check. Two breaches remain, which were not traced:
 - **P3, P10 and P25.** After the coordinator was paused beside a `COPY`, views lacked a write for 10.9 s, and a transaction on the counter waited 12.6 s.
 - **P5 and P34.** One `apply` had not ended after 240 s. It was queued for half of that, met a pause and a kill of all, and went live a second later.
+
+### `heavy`, `budgets` and `steps` after the fix for outpaced migrations
+On four cores that builds shared, at loads of 73 to 210. No answer was wrong and no write lost. No view lagged by over 5.7 s, and no writer waited over 5.0 s.
+
+| Scenario | Seed 7411, at 68214ead | Seed 7412 |
+|---|---|---|
+| `heavy` | Held | **P3 broken**, at 68214ead |
+| `budgets` | Held | Held, with the mended rules for who waits |
+| `steps` | Held | Held, likewise |
+
+`heavy` found views "stale for 51 s with no rebuild under way". The log has a person's edit of those views building them for the last 44 s of that, in part on two nodes,
+at a load of up to 183. The judge counts only the cluster's own rebuild. It was not changed, and the run was not repeated.
