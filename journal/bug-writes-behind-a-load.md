@@ -54,6 +54,9 @@ The files of a blind load stay until its end, and the first such write waits for
 - **Loads of the same keys starved their other writers.** The next load took the locks in the moment that the last gave them up. A `DELETE`, which asks again and again,
   and a statement that has to read again after its conflict, never came between. So once anybody has waited, no large load begins or reserves its place until
   a second after that one can be read. A new coordinator does not know of this turn, so a failover can cost the writers one more load.
+- **The second of the waiting loads went to the back of the queue.** Two entries can be on their way to the log, so two loads were sent when one ended. The ledger refused the second,
+  and only a write that the queue itself had turned away kept its place. In seed 1810 of the storm of copies, the first rows never got in within two minutes. Now both keep their place:
+  `CostlyLoadTest.largeLoadsBeginInTheOrderInWhichTheyCame`. A new coordinator still does not know the order, and a load that is on its way back in that moment can miss one turn.
 - **`promote` judged failing rows at the frontier,** which stands before the load. So a held view that readers saw fail went live. It now judges the twins.
 - Reads at level 1 had lost their only test when `LargeTransactionIT` turned to twins. `ReadsDuringLoadTest` has those cases now, and `CostlyLoadTest` the two above.
 

@@ -38,6 +38,7 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -500,6 +501,20 @@ class CostlyLoadTest {
 
         awaitReadable(first);
         awaitInTime(next);
+    }
+
+    /** Two are sent to the log when one has ended, and the ledger refuses the second. That must not cost it its place. */
+    @Test
+    void largeLoadsBeginInTheOrderInWhichTheyCame() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        var waiting = new ArrayList<CompletableFuture<Outcome>>();
+        for (int i = 0; i < 4; i++) {
+            waiting.add(client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100)));
+            world.runFor(ofSeconds(1));
+        }
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+
+        assertThat(waiting.stream().map(this::pointOf).toList()).isSorted();
     }
 
     /** Its first try meets a conflict, and it can read the row again only once the load has been computed. */

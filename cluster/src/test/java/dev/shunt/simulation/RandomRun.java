@@ -9,6 +9,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.World;
@@ -31,7 +32,6 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
-    private Runnable afterSetUp = () -> {};
     private Runnable atEnd = () -> {};
     private Duration extraTime = Duration.ZERO;
     private boolean ending;
@@ -87,19 +87,15 @@ final class RandomRun {
 
     /** Most of the loads are of a table that few migrations read, so that those are built, held and swapped in mid-load. */
     static World withLongLoadsOfOneTable(long seed) {
-        return withLongLoads(seed, seed % 5 == 0, run -> run.cluster.traffic.alsoLoadCustomers());
+        return withLongLoads(seed, seed % 5 == 0, Traffic::alsoLoadCustomers);
     }
 
     /** Most of the loads are blind, so that other writes of their keys go ahead of them. */
     static World withLongCopies(long seed) {
-        return withLongLoads(seed, seed % 5 == 0, run -> {
-            if (!isAtFirstLevel(seed)) {
-                run.afterSetUp = run.cluster.traffic::alsoCopy;
-            }
-        });
+        return withLongLoads(seed, seed % 5 == 0, isAtFirstLevel(seed) ? _ -> {} : Traffic::alsoCopy);
     }
 
-    private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<RandomRun> moreLoads) {
+    private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<Traffic> moreLoads) {
         var world = new World(seed);
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
@@ -109,7 +105,7 @@ final class RandomRun {
                 seed % 2 == 0,
                 seed % 3 == 0,
                 writesAreLoads);
-        moreLoads.accept(run);
+        moreLoads.accept(run.cluster.traffic);
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
         run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
@@ -200,8 +196,7 @@ final class RandomRun {
     }
 
     private void run() {
-        CompletableFuture<?> loaded =
-                cluster.operator.setUp(Definition.PLAIN, cluster.rows).thenRun(afterSetUp);
+        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows);
         int operators = team ? 4 : world.chance(0.2) ? 2 : 1;
         CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
                 Stream.generate(this::keepMigrating).limit(operators).toList()));

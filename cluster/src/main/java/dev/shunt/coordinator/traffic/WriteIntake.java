@@ -160,10 +160,17 @@ public final class WriteIntake {
             Waiting next = all.next();
             if (!next.admitted && term.loop().since(next.since).compareTo(next.patience()) > 0) {
                 all.remove();
-                turnedAway.put(next.part.transaction(), next.firstCame);
-                next.result.complete(new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND));
+                answer(next, new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND));
             }
         }
+    }
+
+    /** The ledger turns writes away too, when a large load has begun in the entry that was on its way before theirs. */
+    private void answer(Waiting waiting, WriteResult result) {
+        if (result instanceof WriteResult.NotTaken(Reason why) && (why == Reason.BEHIND || why == Reason.DISK_FULL)) {
+            turnedAway.put(waiting.part.transaction(), waiting.firstCame);
+        }
+        waiting.result.complete(result);
     }
 
     public void refuseAll() {
@@ -360,12 +367,11 @@ public final class WriteIntake {
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {
-                        batch.get(i)
-                                .result
-                                .complete(
-                                        verdict.applied()
-                                                ? verdict.writes().get(i)
-                                                : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
+                        answer(
+                                batch.get(i),
+                                verdict.applied()
+                                        ? verdict.writes().get(i)
+                                        : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
                     }
                 },
                 failure -> {
