@@ -50,6 +50,10 @@ Tests: `CostlyLoadTest.*ACopy*`, a storm of copies whose model applies each at i
 Cost: **such a write is overwritten by the `COPY`, where it used to wait and win.** A client that got `40003` for the `COPY` cannot count on its next write coming after it, as the guarantees already said.
 The files of a blind load stay until its end, and the first such write waits for one more pass over them. Two more fields at feature level 2.
 
+At 6e9b0a66, on four cores of a busy machine, `promises/run` held for `large` and `large_faults` with seed 4177 (worst lag 5.1 s, worst wait to write 5.1 s, three faults in mid-load).
+Three clients also inserted, updated and twice deleted keys of back-to-back `COPY`s of 120,000 rows, through 16 migrations, a kill and a pause of the coordinator. In 378 rounds, 269 of them beside a `COPY`, no write was
+overwritten by one that had been acknowledged or seen before it began.
+
 ## What a review found
 - **Loads of the same keys starved their other writers.** The next load took the locks in the moment that the last gave them up. A `DELETE`, which asks again and again,
   and a statement that has to read again after its conflict, never came between. So once anybody has waited, no large load begins or reserves its place until
