@@ -55,8 +55,9 @@ One run each, with three nodes on four cores of a busy machine. Three changes of
 On `larkspur` at 300,000 rows, with more writes than the cores could take, all 14 changes were admitted and none passed a bound, but four of six long ones took two to three times their estimate.
 
 **A bug in that fix.** A slow cluster whose changes were all mostly expressions learnt nothing, and so would pass its bound every time. Such a migration, like a paced one,
-now widens the doubt to 1.5 times what it took beyond a failover, over its estimate. That is at most 30, and fades by a fifth with each later migration. The speed, and so the pace, stay as they are.
+now widens the doubt to 1.4 times what it took beyond its waits and a failover, over its estimated work. That is at most 30, and fades by a fifth with each later migration. The speed, and so the pace, stay as they are.
 `ExpressionCostsTest.oneThatPassedItsBoundWidensTheNextBound` fails without it. The cost: after one that only waited for something else, the next few need wider windows. The first overrun remains.
+With 48 shards on four busy cores, two such changes were put at 9.9 and 4.2 s and took 42.7 and 33.1 s. The second passed a bound of 31.1 s; by this rule, worked out from those figures, it gets 38 s.
 
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the

@@ -34,6 +34,9 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** A migration may have waited for something else, so one that overran by far must not bar all windows. */
     private static final double MOST_DOUBT = 30;
 
+    /** The next migration may be off by a little more. */
+    private static final double MARGIN_OF_DOUBT = 1.4;
+
     /** A shorter migration is mostly overhead. */
     private static final double LEAST_SECONDS_THAT_SHOW = 2;
 
@@ -73,9 +76,10 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
 
     /** One that says nothing of the speed, as it was paced or mostly expressions, still shows how far off an estimate can be. */
     private static double doubtShownBy(MigrationReport report) {
-        double expected = report.estimate().seconds();
-        double took = report.elapsedMillis() / 1000.0 - CostModel.FAILOVER_SECONDS;
-        return expected < LEAST_SECONDS_THAT_SHOW ? 0 : Math.min(MOST_DOUBT, Judge.MARGIN_OF_REMEDY * took / expected);
+        double waiting = report.estimate().basis().waitSeconds();
+        double expected = report.estimate().seconds() - waiting;
+        double took = report.elapsedMillis() / 1000.0 - waiting - CostModel.FAILOVER_SECONDS;
+        return expected < LEAST_SECONDS_THAT_SHOW ? 0 : Math.min(MOST_DOUBT, MARGIN_OF_DOUBT * took / expected);
     }
 
     /** What so much work loses to cold code. */

@@ -103,6 +103,17 @@ class ExpressionCostsTest {
         assertThat(speed.stepsPerSecond()).isEqualTo(Speed.learntFrom(List.of()).stepsPerSecond());
     }
 
+    /** The figures of two such changes, with 48 shards on four cores. */
+    @Test
+    void theAllowanceForColdCodeDoesNotHideAnOverrun() {
+        var basis = new Estimate.Basis(0, 1, 4, 0);
+        var first = new Estimate(9.9, 65.3, 1_000_000, 570, 0, 0, Estimate.Upkeep.NONE, basis, List.of());
+
+        Speed speed = Speed.learntFrom(List.of(finished(first, 42.7)));
+
+        assertThat(CostModel.upperSeconds(4.2, 0, speed)).isGreaterThan(33.1);
+    }
+
     @Test
     void oneThatOnlyMetAFailoverDoesNot() {
         Estimate estimate = mostlyExpressions();
