@@ -15,6 +15,7 @@ That is a node which is twice as slow at most, and only because of the work that
 
 **Left as it is.** The other four verdicts named the network. Those that were traced were of nodes that had no shard to lead, and were catching up. That is what makes such a node
 fetch in small pieces, and it costs no generation. A coordinator whose collector stops it for over 1.5 s still loses its term.
+That is a pause like any other, and breaks no promise by itself: it costs an election, and in the run that had five of them no view lagged by 10 s.
 
 ## A node was called slow for the death of two others (P3, P10)
 **How it showed.** In the scenario `storm`, nodes 1 and 2 of five were killed. Node 0 became the coordinator, called itself slow in its network, and handed the lead over.

@@ -21,3 +21,4 @@ scan also keeps the 65,536 groups with the lowest hashes (`GroupSketch`). That i
 It adds up to 0.4 MB to each node's reply. Tests: `LargeKeysTest.aRareKeyOfManyNewGroups`, `aRareKeyOfFewNewGroups` and `aRareKeyAmongVeryManyNewGroups`.
 
 **Still open.** New groups of a join, or those that a `HAVING` keeps, cannot be told by a scan of one store. `aRareKeyOfManyNewGroupsOfAJoin` is expected to fail.
+So is `soIsOneOfATableThatIsTooLargeToScan`, where 90 billion pairs are estimated at 3 million rows.

@@ -38,3 +38,16 @@ does not keep to one outcome either.
 | `EXISTS (... x.k = o.k AND x.s::int > 1)`, where no outer row has the bad row's key | Fails | Fails in 31 of 42 runs. It always answers only if there is no outer row at all |
 
 Such a key of an order cannot change which rows a view has. To check one of the time would make a store below the view follow each second, and so have it refused.
+
+## Plans of earlier builds stay
+**How it showed.** A folder of `1c158207` was opened by this release. With a bad row, one view still answered where its query fails, and two failed where theirs answer. Without one, all were right.
+A folder of `40f579d` is planned again, and does not have this.
+
+**Cause.** These fixes changed what texts are planned as, but `Semantics.VERSION` is 2 before and after them. So a coordinator finds its own semantics in the ledger, and does not look at the plans.
+
+**Not fixed, and not tried.** Going by the code, version 3 would have them planned again. But a coordinator of version 2 knows nothing of a later one, and would set every view aside during a rolling upgrade.
+
+**What helps.** Apply the graph without those views and their readers, and then with them. On a real node the views then agreed with their queries. `apply --full-refresh` of the same text says "No changes".
+
+**Tests.** In `OutdatedViewsTest`, on a version that `1c158207` planned: `aPlanOfAnEarlierBuildOfThisLevelHidesNoFailure` and `norDoesItInventOne` are expected to fail,
+and `itsViewsAreRightOnceTheyHaveBeenDroppedAndCreatedAgain` passes.

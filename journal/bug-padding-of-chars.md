@@ -31,3 +31,4 @@ Constants keep their hashes, as the planner may have computed those. A differenc
 
 **Cost.** A rehearsal may use more of its time limit. Views with a subquery over a CHAR have a new normal form.
 So an upgrade withholds them until they are built again. That includes those over a `CHAR(n)` column, such as TPC-DS q41, though all of its values have one length.
+`OutdatedViewsTest.norAreThoseWithASubqueryOverCharsOfOneLength` is expected to fail.

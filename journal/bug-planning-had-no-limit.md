@@ -48,3 +48,11 @@ A row that is compared with a long list of rows is bound again for each, and a t
 **Test.** `PlanningAllowanceTest.soIsTheBindingOfConstantsAndStars`.
 
 **Cost.** A graph that is over this limit already can only be cut down, and its backup needs nodes with more memory. The refusal says so.
+
+## What is left
+Each was seen on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
+- **Long texts of separate edits.** A literal is one token, and a plan's limit did not stop these either. Each view with a literal of 7 MB kept 70 to 100 MB of the heap, and the fifth killed the coordinator.
+  `PlanningAllowanceTest.norCanEditsThatEachAddALongLiteral`, and `orALongConstant` for a computed one.
+- **A restore of large defaults.** With 34 MB of them, `40f579d` ran and made a backup, and this release opened its folder. But it refused the backup. `aRestoreTakesTheDefaultsThatWereLive`.
+- **A plan of 40,000 tables** was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searches all tables for each of them.
+  `OfflinePlanTest.showingAPlanLooksAtEachTableOnlyAFewTimes`.

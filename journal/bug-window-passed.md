@@ -71,7 +71,7 @@ Tests: `KnownBudgetBugsTest.soIsOneThatAlsoFreesALittle` and `norBecauseTheOldSt
 unjudged. Random edits found it, in 3 of 32 chains. Stores that stay are now taken as they are live (`whatIsFreedIsCountedThoughAStoreThatStaysReadsANewOne`). And an aggregate that
 was replaced in place freed no store, so it counted as a pure addition and could be refused (`norIsOneThatReplacesAnAggregateInPlace`).
 
-What remains is a smaller difference, and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
+What remains is a smaller difference (`norIfTheyReplaceOneOfTheirOwnKind`, expected to fail), and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
 is to refuse those three changes. `--retain 0` ends it at the swap.
 
 ## Two that are still open

@@ -84,7 +84,13 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     Forecast forecastEnlarged(Plan plan, int times, Budget budget, LongSupplier clock) {
-        return enlargedForecast(engine, live.dataflow(), plan, times, budget, clock);
+        return enlargedModel(engine, live.dataflow(), plan, times, budget, clock)
+                .forecast();
+    }
+
+    /** As if every stored row stood for so many, and before any scan. */
+    CostModel modelEnlarged(Plan plan, int times, Budget budget) {
+        return enlargedModel(engine, live.dataflow(), plan, times, budget, () -> 0);
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
@@ -122,16 +128,17 @@ public final class EstimateRig implements AutoCloseable {
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
     public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
-        return enlargedForecast(engine, live, plan, times, Budget.UNLIMITED, () -> 0)
+        return enlargedModel(engine, live, plan, times, Budget.UNLIMITED, () -> 0)
+                .forecast()
                 .estimate();
     }
 
-    private static Forecast enlargedForecast(
+    private static CostModel enlargedModel(
             EngineRig engine, Dataflow live, Plan plan, int times, Budget budget, LongSupplier clock) {
         var scope = new Scope(live, plan);
         Observations observed =
                 observe(engine, plan, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
-        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(clock)).forecast();
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(clock));
     }
 
     private static Observations observe(

@@ -354,6 +354,43 @@ class KnownBudgetBugsTest {
         }
     }
 
+    @Test
+    void norByThreeViewsThatReplaceAFarCheaperOne() {
+        assertThreeViewsAreRefusedOrLeaveRoom("SELECT count(*) FROM scans", 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A change is admitted and holds writers back if its state is under four times as costly as what it frees",
+            withExceptions = AssertionError.class)
+    void norIfTheyReplaceOneOfTheirOwnKind() {
+        assertThreeViewsAreRefusedOrLeaveRoom("SELECT parcel, sum(kg) FROM scans GROUP BY 1", 450_000);
+    }
+
+    /** Nothing is retained, so the load is that of the new graph alone. */
+    private void assertThreeViewsAreRefusedOrLeaveRoom(String replaced, double itsRowsPerSecond) {
+        loadScans();
+        rig.migrate(rig.plan(with(replaced)));
+        Plan plan = rig.plan(
+                IntStream.rangeClosed(1, 3)
+                        .mapToObj(
+                                "CREATE VIEW v%1$d AS SELECT parcel + %1$d, sum(kg) FROM scans GROUP BY 1;"::formatted)
+                        .collect(Collectors.joining("", SCANS, "")),
+                new PlanOptions(true, false, false, Optional.empty()));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        Map<StoreId, Double> writes = rig.live().dataflow().storesById().keySet().stream()
+                .collect(Collectors.toMap(store -> store, store -> store.equals(scans) ? 450_000.0 : itsRowsPerSecond));
+
+        Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
+
+        if (Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK).isEmpty()) {
+            assertThat(forecast.estimate().upkeep().loadAfter())
+                    .as("the part of the time that the present writes take afterwards")
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
     private Forecast replacingOnABusyCluster() {
         loadScans();
         rig.migrate(rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1")));

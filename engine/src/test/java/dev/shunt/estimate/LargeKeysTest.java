@@ -97,6 +97,37 @@ class LargeKeysTest {
         assertFits(with(PAIRS.formatted("%s a JOIN %<s b ON a.depot = b.depot".formatted(groups))));
     }
 
+    @Test
+    void aRareKeyOfALargeTableIsCounted() {
+        assertIsCountedOrRefused(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K8 (b): a table of over 25M rows in a shard is not scanned, so its rare key passes --max-disk",
+            withExceptions = AssertionError.class)
+    void soIsOneOfATableThatIsTooLargeToScan() {
+        assertIsCountedOrRefused(3_000);
+    }
+
+    /** The rare key stands for at least 200,000 rows. Their pairs pass the limit even at one byte each. */
+    private void assertIsCountedOrRefused(int times) {
+        loadWithARareKey(0L, 100);
+        Plan plan = rig.plan(
+                with(PAIRS.formatted("scans a JOIN scans b ON a.depot = b.depot WHERE a.kg > 0 AND b.kg > 0")));
+        var disk = new Budget(Optional.empty(), Optional.of(30L << 30), Optional.empty(), Optional.empty());
+        CostModel model = rig.modelEnlarged(plan, times, disk);
+        Forecast forecast = model.forecast();
+
+        if (model.scansWanted().isEmpty()) {
+            assertThat(Judge.objections(forecast, disk, Long.MAX_VALUE))
+                    .as(
+                            "objections to %,d pairs, estimated at %,d rows",
+                            10_000L * times * times, forecast.estimate().rowsWritten())
+                    .isNotEmpty();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
     void nullsFindNoPartners(String join) {

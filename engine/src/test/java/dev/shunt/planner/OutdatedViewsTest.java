@@ -1,10 +1,19 @@
 package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.TableChange;
 import dev.shunt.codec.Codec;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Semantics;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.sql.StatementBinder;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.MemorySnapshot;
+import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a version that 40f579d has planned. Its text lies beside it. */
 class OutdatedViewsTest {
@@ -37,6 +47,16 @@ class OutdatedViewsTest {
     @Test
     void norAreThoseWhoseSubqueriesAreNowGuarded() throws IOException {
         old = version("40f579d-subqueries");
+
+        assertThat(outdatedIn(old).doubtful()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An upgrade withholds a right view whose subquery refers to an outer CHAR(n)",
+            withExceptions = AssertionError.class)
+    void norAreThoseWithASubqueryOverCharsOfOneLength() throws IOException {
+        old = version("40f579d-chars");
 
         assertThat(outdatedIn(old).doubtful()).isEmpty();
     }
@@ -151,6 +171,66 @@ class OutdatedViewsTest {
 
         assertThat(stopped()).containsExactly("by_age", "listed");
         assertThat(outdatedIn(addingAView().next())).isEqualTo(OutdatedViews.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: a plan of an earlier build at level 2 is kept, and goes on hiding a failure",
+            withExceptions = AssertionError.class)
+    void aPlanOfAnEarlierBuildOfThisLevelHidesNoFailure() throws IOException {
+        GraphVersion upgraded = upgradedFrom1c158207();
+
+        assertThatThrownBy(() -> readBesideABadRow(upgraded, "hides", "t")).isInstanceOf(SqlException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "S10: a plan of an earlier build at level 2 is kept, and goes on failing on a row that nothing uses",
+            withExceptions = SqlException.class)
+    void norDoesItInventOne() throws IOException {
+        assertThat(readBesideABadRow(upgradedFrom1c158207(), "invents", "u")).containsExactly(List.of("1", "1"));
+    }
+
+    @Test
+    void itsViewsAreRightOnceTheyHaveBeenDroppedAndCreatedAgain() throws IOException {
+        old = version("1c158207");
+        String tables = old.sources().getFirst().text().replaceAll("CREATE MATERIALIZED VIEW.*", "");
+        var planner = new Planner();
+        Plan dropped = planner.plan(old, List.of(new SourceFile("graph.sql", tables)), PlannerRig.USUAL, FREE_NUMBER);
+        GraphVersion again = planner.plan(dropped.next(), old.sources(), PlannerRig.USUAL, dropped.nextFreeNumber())
+                .next();
+
+        assertThatThrownBy(() -> readBesideABadRow(again, "hides", "t")).isInstanceOf(SqlException.class);
+        assertThat(readBesideABadRow(again, "invents", "u")).containsExactly(List.of("1", "1"));
+    }
+
+    /** A coordinator plans the live text again only if the ledger has other semantics than its own. That build recorded version 2. */
+    private static GraphVersion upgradedFrom1c158207() throws IOException {
+        GraphVersion planned = version("1c158207");
+        return Semantics.ofThisProcess().version() == 2
+                ? planned
+                : new Planner()
+                        .plan(planned, planned.sources(), OutdatedViews.OPTIONS, FREE_NUMBER)
+                        .next();
+    }
+
+    private static List<List<String>> readBesideABadRow(GraphVersion version, String view, String table) {
+        var tables = version.catalog().tables();
+        try (EngineRig engine = EngineRig.inMemory(1, 2, 1)) {
+            engine.fill(version.dataflow(), 10_000);
+            engine.write(
+                    version.dataflow(),
+                    List.of(
+                            EngineRig.upsert(tables.get("t"), 1L, 1L, "1"),
+                            EngineRig.upsert(tables.get("u"), 1L, 1L, "1"),
+                            EngineRig.upsert(tables.get(table), 50L, 2L, "x")));
+            try (Snapshot snapshot = engine.snapshot(version.catalog())) {
+                var query = (BoundStatement.Query)
+                        StatementBinder.bind("SELECT * FROM " + view, version.catalog(), List.of());
+                return MemorySnapshot.text(new QueryRunner().run(query.rows(), List.of(), snapshot));
+            }
+        }
     }
 
     private Plan addingAView() {

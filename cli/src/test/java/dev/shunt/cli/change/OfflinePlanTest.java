@@ -17,9 +17,14 @@ import dev.shunt.cli.show.PlanText;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plans without a cluster, and what is said of them. */
 class OfflinePlanTest {
@@ -48,6 +53,37 @@ class OfflinePlanTest {
         assertThat(impact.on("counts").throughRowsOf()).containsExactly("filters");
         assertThat(impact.reach()).isEqualTo(5);
         assertThat(impact.untouched()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Showing a plan searches all its tables for each of them, which takes minutes for tens of thousands",
+            withExceptions = AssertionError.class)
+    void showingAPlanLooksAtEachTableOnlyAFewTimes() {
+        int tables = 300;
+        Explanation plan = plan(IntStream.range(0, tables)
+                .mapToObj("CREATE TABLE a%d (id INT PRIMARY KEY);"::formatted)
+                .collect(Collectors.joining("\n", GRAPH, "")));
+        List<Impact.Effect> effects = plan.impact().orElseThrow().effects();
+        var looks = new AtomicLong();
+        var counted = new AbstractList<Impact.Effect>() {
+            @Override
+            public Impact.Effect get(int index) {
+                looks.incrementAndGet();
+                return effects.get(index);
+            }
+
+            @Override
+            public int size() {
+                return effects.size();
+            }
+        };
+        var impact = new Impact(counted, 0, 0, Optional.empty());
+
+        var _ = PlanText.of(new Explanation(plan.plan(), Optional.of(impact), plan.expectation()), Palette.PLAIN);
+
+        assertThat(looks).hasValueLessThan(10L * tables);
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlanningAllowanceTest {
@@ -85,6 +86,22 @@ class PlanningAllowanceTest {
                 .containsKey("u");
     }
 
+    /** They take a fifteenth of the heap, as 32 MB do on a node of 1 GB. An earlier release let them in, and such a graph is loaded. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A backup with defaults of over a sixteenth of the heap is refused by nodes like those that made it",
+            withExceptions = Refusal.class)
+    void aRestoreTakesTheDefaultsThatWereLive() {
+        String graph = "CREATE TABLE u (id INT PRIMARY KEY, %s);"
+                .formatted(each(14, "c%d TEXT DEFAULT repeat('x', 20000)", ","));
+
+        assertThat(apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), graph)
+                        .catalog()
+                        .tables())
+                .containsKey("u");
+    }
+
     @Test
     void aRestoreIsGivenLonger() {
         assertThat(apply(withChecksEvery(Duration.ofSeconds(10)), SMALL + subqueries(4))
@@ -123,6 +140,39 @@ class PlanningAllowanceTest {
         List<DefinitionEdit> running = editsTo(SMALL + listed("one", 1_000));
 
         assertThatThrownBy(() -> requireRoomFor(SMALL + listed("two", 1_000), running))
+                .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The long literals of separate edits are not summed, so they can fill a coordinator's heap",
+            withExceptions = AssertionError.class)
+    void norCanEditsThatEachAddALongLiteral() {
+        assertIsNotAddedWithoutEnd("'" + "x".repeat(50_000) + "'");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The computed constants of separate edits are not summed",
+            withExceptions = AssertionError.class)
+    void orALongConstant() {
+        assertIsNotAddedWithoutEnd("repeat('x', 50000)");
+    }
+
+    /** The allowance is a quarter of the heap, so these texts alone come to more than all of it. */
+    private void assertIsNotAddedWithoutEnd(String text) {
+        var allowance = new PlanningAllowance(200_000, ThreadMeter.NONE);
+        String view = "CREATE VIEW v%d AS SELECT id FROM t WHERE a::TEXT <> " + text + ";";
+        apply(AMPLE, SMALL);
+
+        assertThatThrownBy(() -> {
+                    for (int views = 0; views < 17; views++) {
+                        String graph = SMALL + each(views + 1, view, "");
+                        allowance.requireRoomToParse(Stream.of(view.formatted(views)), live);
+                        allowance.requireRoomToKeep(live, editsTo(graph), List.of());
+                        apply(allowance, graph);
+                    }
+                })
                 .isInstanceOf(Refusal.class);
     }
 
