@@ -32,7 +32,10 @@ The tests are `HostileReadersIT.soIsAHugeGraph` and a case of `PlanningAllowance
 **Fix.** `PlanningAllowance.requireRoomToKeep` counts the live tokens once, and those of new definitions four times, with those of running migrations. It refuses more than one for each 600 bytes of heap, which is 840,000 on such a node.
 Loading a live graph is never judged. A cluster's first views are spared, so a restore is too, and so are drops, and small edits that leave the graph no longer.
 
-**Tests.** Three cases of `PlanningAllowanceTest`.
+A long literal is one token, so the sixth of some edits with 6 MB each still killed the coordinator. A text now counts as at least a token for each 20 characters.
+On such a node that allows 4 MB in one edit, and 17 MB in all.
+
+**Tests.** Five cases of `PlanningAllowanceTest`.
 
 **Cost.** A graph that is over the limit already cannot grow until its nodes have more memory. The figures are those of long lists, and other text may need less.
 
@@ -50,9 +53,8 @@ A row that is compared with a long list of rows is bound again for each, and a t
 **Cost.** A graph that is over this limit already can only be cut down, and its backup needs nodes with more memory. The refusal says so.
 
 ## What is left
-Each was seen on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
-- **Long texts of separate edits.** A literal is one token, and a plan's limit did not stop these either. Each view with a literal of 7 MB kept 70 to 100 MB of the heap, and the fifth killed the coordinator.
-  `PlanningAllowanceTest.norCanEditsThatEachAddALongLiteral`, and `orALongConstant` for a computed one.
+Each was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
+- **Computed constants of separate edits** are not summed. But 25 views with 19 MB of `repeat` each left the heap at 28 MB. `PlanningAllowanceTest.orALongConstant`.
 - **A restore of large defaults.** With 34 MB of them, `40f579d` ran and made a backup, and this release opened its folder. But it refused the backup. `aRestoreTakesTheDefaultsThatWereLive`.
 - **A plan of 40,000 tables** was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searches all tables for each of them.
   `OfflinePlanTest.showingAPlanLooksAtEachTableOnlyAFewTimes`.

@@ -34,6 +34,9 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     /** A new definition is in the request, the plan and the history too, and the one that it replaces is retained. */
     private static final int COPIES_OF_A_NEW_TOKEN = 4;
 
+    /** A long literal is one token, but each character of it was seen to keep a dozen bytes. Ordinary SQL has far fewer for a token. */
+    private static final int CHARACTERS_PER_LIVE_TOKEN = 20;
+
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Duration TIME = Duration.ofMinutes(1);
     private static final Duration TIME_FOR_EACH_VIEW = Duration.ofMillis(250);
@@ -80,10 +83,11 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
      * and so is a small edit that leaves the graph no longer, so that whatever has been let in comes back and can be mended.
      */
     void requireRoomToKeep(GraphVersion live, List<DefinitionEdit> edits, List<DefinitionEdit> running) {
-        long kept = tokensIn(live);
-        long added = tokensIn(edits, DefinitionEdit::sqlAfter);
-        long growth = added - tokensIn(edits, DefinitionEdit::sqlBefore);
-        long needed = kept + COPIES_OF_A_NEW_TOKEN * (added + tokensIn(running, DefinitionEdit::sqlAfter));
+        long kept =
+                live.sources().stream().mapToLong(file -> weightOf(file.text())).sum();
+        long added = weightOf(edits, DefinitionEdit::sqlAfter);
+        long growth = added - weightOf(edits, DefinitionEdit::sqlBefore);
+        long needed = kept + COPIES_OF_A_NEW_TOKEN * (added + weightOf(running, DefinitionEdit::sqlAfter));
         long most = bytes / BYTES_PER_LIVE_TOKEN;
         boolean restores = live.views().isEmpty() && kept + growth <= bytes / BYTES_PER_TOKEN;
         boolean mends = added <= most / 50 && growth <= 0;
@@ -102,11 +106,16 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         return graph.sources().stream().mapToLong(file -> tokensIn(file.text())).sum();
     }
 
-    private static long tokensIn(List<DefinitionEdit> edits, Function<DefinitionEdit, Optional<String>> side) {
+    private static long weightOf(List<DefinitionEdit> edits, Function<DefinitionEdit, Optional<String>> side) {
         return edits.stream()
                 .flatMap(edit -> side.apply(edit).stream())
-                .mapToLong(PlanningAllowance::tokensIn)
+                .mapToLong(PlanningAllowance::weightOf)
                 .sum();
+    }
+
+    /** As how many tokens a text counts while it is kept. */
+    private static long weightOf(String text) {
+        return Math.max(tokensIn(text), text.length() / CHARACTERS_PER_LIVE_TOKEN);
     }
 
     private static long tokensIn(String text) {

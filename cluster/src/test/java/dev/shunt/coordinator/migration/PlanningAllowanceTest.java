@@ -144,9 +144,6 @@ class PlanningAllowanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The long literals of separate edits are not summed, so they can fill a coordinator's heap",
-            withExceptions = AssertionError.class)
     void norCanEditsThatEachAddALongLiteral() {
         assertIsNotAddedWithoutEnd("'" + "x".repeat(50_000) + "'");
     }
@@ -174,6 +171,19 @@ class PlanningAllowanceTest {
                     }
                 })
                 .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void aLongLiteralThatFitsIsLetInAndCanBeTakenOutAgain() {
+        String view = "CREATE VIEW %s AS SELECT id FROM t WHERE b::text <> '" + "x".repeat(50_000) + "';";
+        String one = SMALL + view.formatted("one");
+        apply(AMPLE, SMALL);
+        requireRoomFor(one, List.of());
+        apply(AMPLE, one);
+
+        assertThatThrownBy(() -> requireRoomFor(one + view.formatted("two"), List.of()))
+                .isInstanceOf(Refusal.class);
+        requireRoomFor(SMALL + listed("one", 10), List.of());
     }
 
     /** A larger node or an earlier release may have let it in. */
