@@ -25,6 +25,7 @@ The check is now a left join on the left side (`LateralInputs.checked`), to whic
 **Still open**, each with a test in `FailingRowsTest`: a row that is dropped by a later join, or further out by a condition that can fail itself, as on `id + 1`. Both answered before the check.
 An inner join would wait for them, but an empty narrowed table would hide its failure again. Not to narrow would let any key with arithmetic in it expose all of the table's bad rows.
 We kept the check, as a missing error is worse than one too many.
+A subquery in the `WHERE` is such a later join. With `NOT EXISTS` or a scalar one, queries failed before the check too. One view with `EXISTS` answered before it.
 
 ## Where the two still differ
 35 of the views answer where PostgreSQL always fails, and give what it does with any value in place of the failing one. SQL leaves the first two kinds open, and PostgreSQL

@@ -407,6 +407,15 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
+    @ExpectedToFail(
+            value = "S10: the key of a LATERAL subquery fails for a row that a subquery in the WHERE drops",
+            withExceptions = SqlException.class)
+    void aSubqueryInTheWhereGuardsTheKeyOfALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT n FROM events e, " + BY_BAD_KEY + " WHERE e.id <= (SELECT max(customer) FROM orders)");
+    }
+
+    @Test
     void aTextThatIsTooLongIsNotTakenForNull() throws SQLException {
         try (Connection postgres = loaded();
                 var rig = new PlannerRig(postgres, graph("SELECT length(string_agg(city, ',')) FROM customers"))) {
