@@ -43,3 +43,7 @@ keeps a copy of its last segment in `damaged`, and is no witness. A sole voter s
 
 **Cost.** A sole voter flushes once more for each batch that it commits. On a busy machine, in three alternating runs on one node, the median `INSERT` of one client went
 from 2.5 to 3.2 ms, and eight clients from 1,600 to 1,380 a second. Other voters flush up to ten more times a second, and no write waits for that. Earlier releases ignore the file.
+
+## Taking the note back could stop a node
+Found by reading. If Ratis closed the log just as a flush ended, the task that takes the note back was rejected, and the exception stopped the node.
+The note now stays, as it does after a crash. `MachineTest` shows it.

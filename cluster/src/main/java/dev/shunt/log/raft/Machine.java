@@ -194,7 +194,11 @@ final class Machine extends BaseStateMachine {
     void flushedUpTo(long index) {
         FlushIntent flushes = host.disk().flushes();
         if (flushes.hasEndedAt(index)) {
-            writer.execute(() -> flushes.endedUpTo(index));
+            try {
+                writer.execute(() -> flushes.endedUpTo(index));
+            } catch (RejectedExecutionException _) {
+                // Ratis has just closed the log. The note stays, as it does after a crash.
+            }
         }
     }
 
