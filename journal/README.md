@@ -134,10 +134,11 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A node that ran out of memory left no sign of why](bug-crash-loop-backstop.md)
 - [A patch that is too much for an epoch (M1, V3, V15)](bug-patch-too-large-for-an-epoch.md)
 - [A plain failover at the full rate took over 10 s](bug-failover-at-the-full-rate.md)
+- [A reader could kill a node with many regular expressions](bug-compiled-patterns-filled-the-heap.md)
 - [A retained version passed `--max-disk`, and cached state passed `--max-memory`](bug-bounds-left-out-state.md)
 - [A scan of a join kept thousands of one key's long rows](bug-join-key-in-a-scan.md)
-- [A small node on many cores passed its `--memory`](bug-small-node-passes-its-memory.md)
 - [A short query still ended its node (siblings of H10)](bug-values-that-swell-when-printed.md)
+- [A small node on many cores passed its `--memory`](bug-small-node-passes-its-memory.md)
 - [A1: a source's view was called fresh while it showed a part of the first copy](bug-source-fresh-too-early.md)
 - [After a wrong vouch, a replica of the lost history answered](bug-replicas-ahead-of-the-log.md)
 - [At feature level 1, a wrong vouch still used generations again](bug-wrong-vouch-at-level-1.md)
@@ -164,8 +165,10 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [H1: one `apply` without a token stopped the cluster for good](bug-unchecked-requests.md)
 - [H4, H13: logins outlived their password, or their user](bug-logins-outlive-their-rights.md)
 - [H5: a stranger stopped a node through its second port](bug-strangers-use-up-files.md)
+- [Healthy nodes were called slow at the full rate](bug-busy-node-called-slow.md)
 - [K10, A5, A4, K8 (c): a migration began during a large load](bug-migration-begins-during-a-load.md)
 - [K11, A8, A9: the tables of a large load lagged until it had ended](bug-writes-behind-a-load.md)
+- [K12 again: a migration never ended while heavy writes outpaced it](bug-heavy-writes-outpace-a-migration.md)
 - [K12, A11, K13, M17, A10, A3, M5: a view was not built again, or a migration was rolled back for a write](bug-rebuilds-and-migrations-that-never-finish.md)
 - [K12: a migration that began again forgot what it was asked for with](bug-restart-forgets-options.md)
 - [K14, M8, A12: every new generation started a backfill from nothing](bug-backfill-starts-again.md)
@@ -190,8 +193,10 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [M9: "No changes", and then the edit that was taken back went live](bug-edit-taken-back-goes-live.md)
 - [No election after a power cut while a voter was being added](bug-power-cut-while-a-voter-is-added.md)
 - [One large failing row stopped all views (D6)](bug-large-failing-row.md)
+- [P10, P55: at feature level 1, a transaction took 12 to 27 s to fail](bug-conflict-taken-for-a-recount.md)
 - [P23: a purge of many small rows failed with `40001`](bug-purge-under-a-megabyte.md)
 - [P3: a Kafka source took 6 to 21 s to read again after a failover](bug-kafka-slow-after-failover.md)
+- [P50: no coordinator for 72 s after a restart of all, and `healthy` before any read](bug-no-coordinator-after-a-restart.md)
 - [Planning had no limit of time or memory](bug-planning-had-no-limit.md)
 - [Quadratic work, and partitions that were held whole (V1, H2, M2, K3)](bug-whole-values-and-partitions.md)
 - [Rare forms that were answered differently from PostgreSQL](bug-rare-forms.md)
@@ -203,6 +208,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [S3, V10: `DISTINCT ON` with a set-returning function lost rows](bug-distinct-on-and-functions.md)
 - [S4, H8: a name that starts with `pg_`, or `current_user`, changed what arrays mean](bug-catalog-dialect.md)
 - [S4: the catalogs' dialect gave NULL, or no row, for what it did not know](bug-nulls-of-the-dialect.md)
+- [S5, S10: a subquery's guard hid a failure on which the answer depended](bug-one-failure-hid-another.md)
 - [S5, S6, S7, S10: the fixes had some views of the time refused](bug-views-of-the-time-refused.md)
 - [S5: calls that were said never to fail gave NULL](bug-calls-that-were-taken-to-be-safe.md)
 - [S5: one text that was too long stopped other views](bug-long-text-in-shared-groups.md)
