@@ -57,7 +57,8 @@ nor an end once a later transaction has one.
 
 **Still open.** While some partition of the topic is idle, a change that never comes cannot be told from one that is late. That is so behind a filter, if a connector sends a part of a transaction
 again after a restart, and just after an upgrade if 40f579d had landed a part. The source is then behind for a minute, at most once an hour and once after each failover.
-We kept the wait, as without it a stalled partition gives a wrong answer. A partition that is stalled at the very moment when a table is added still splits its transaction.
+We kept the wait, as without it a stalled partition gives a wrong answer. A partition that is stalled at the very moment when a table is added still splits its transaction,
+as the counts are forgotten then (`CutsTest.soDoesOneWhosePartitionStallsAsATableIsAdded`, expected to fail). No fix was tried: it takes knowing which of the counted changes have landed already.
 
 ## What no reader can tell
 Take two histories. In one, a transaction has a single change, and then the database is idle. In the other it has two, and the connector stalls after the first. Without

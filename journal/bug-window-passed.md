@@ -59,6 +59,7 @@ At 20M rows on 32 cores, [15 of 19 on `parcels`](../docs/benchmarks.md#what-the-
 now widens the doubt to 1.4 times what it took beyond its waits and a failover, over its estimated work. That is at most 30, and fades by a fifth with each later migration. The speed, and so the pace, stay as they are.
 `ExpressionCostsTest.oneThatPassedItsBoundWidensTheNextBound` fails without it. The cost: after one that only waited for something else, the next few need wider windows. The first overrun remains.
 With 48 shards on four busy cores, two such changes were put at 9.9 and 4.2 s and took 42.7 and 33.1 s. The second passed a bound of 31.1 s; by this rule, worked out from those figures, it gets 38 s.
+With no overrun before it, that estimate still gets 31.2 s (`theFirstBoundCoversASlowClusterToo`, expected to fail). That too is worked out, and leaves out a new cluster's allowance for cold code.
 
 ## Upkeep of what is replaced
 The rule on upkeep spared a change if any store that is written to went away. That was wrong both ways. A change that freed a mere `count(*)` could add anything. And the
@@ -74,6 +75,9 @@ was replaced in place freed no store, so it counted as a pure addition and could
 
 What remains is a smaller difference (`norIfTheyReplaceOneOfTheirOwnKind`, expected to fail), and the time in which both versions are kept fresh (`writersAreNotHeldBackWhileBothVersionsAreFresh`, expected to fail). To refuse that
 is to refuse those three changes. `--retain 0` ends it at the swap.
+
+A new view that widens an index also frees the narrower one, so the whole change is judged as a replacement. Two views that are refused, as they would need 110% of the time, are admitted
+together with such a third (`viewsThatLeaveNoRoomAreRefusedBesideOneThatWidensAnIndexToo`, expected to fail). No fix was tried.
 
 ## Two that are still open
 **Removing a join of large tables is overestimated** (`ChangedJoinsTest.soIsItFromSamplesThatShareFewKeys`). Two small samples share too few keys to show how many rows have

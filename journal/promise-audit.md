@@ -626,6 +626,9 @@ The other two are wrong themselves. Both copies are reviewed below.
 | `SpeedTest` (4bd817bc) | Its estimate had a bound of 0 on disk, which `late` now reads. | Yes. No assertion changed, and there is one more. |
 | `EventDrivenGateway` | No. It follows the real gateway. | Yes. It asserts nothing. |
 | `RandomRun` | No. It gained kinds of run, and one gained holds. | Yes, but 9655fa81 began the loads of `withLongLoadsOfOneTable` later. That is undone, and the same seeds pass. |
+| `MigrationAudit.mayMakeWay` (b71ef51b) | Too weak: it let a migration make way though another kept the rebuild waiting. | Stricter, by reading. The sum of bounds includes the migration's own, which was all that it asked before. It still leaves out the rebuild's own time. |
+| `OutpacedTest.itEndsTooIfThereAreNoOtherWrites`, now expected to fail (b71ef51b) | In part: it required that all ingest wait for over 10 s. That the migration ends was right, and is an open bug again. | It still requires the end, within one minute and not five, but no longer checks the views afterwards. It fails for its reason: alone the build takes 22 s, and beside the writes it had begun again 14 times after five minutes. Writes that pass at first are now tested only beside other ingest. |
+| `CutsTest.oneThatDebeziumAnnounces…` (29c48b08) | Yes. It sent the ends out of order, and `Boundaries` reads only a topic of one partition. | Yes, by reading. The assertions are the same, and still need the wait for an end and for a stalled partition. The old order now means a lost end, and has a test of its own. |
 
 **The check of P6 let two doctored records pass, which the old one caught.**
 - Its 15 s are more than most of these scans take, so a scan that was saved every second could start again from nothing. The bound is now 2 s more than the longest that

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the timing of expressions does to an estimate, by clocks that play cold code and costly calls. */
 class ExpressionCostsTest {
@@ -112,6 +113,15 @@ class ExpressionCostsTest {
         Speed speed = Speed.learntFrom(List.of(finished(first, 42.7)));
 
         assertThat(CostModel.upperSeconds(4.2, 0, speed)).isGreaterThan(33.1);
+    }
+
+    /** The second of those changes, on a cluster that has not yet shown how slow it is. */
+    @Test
+    @ExpectedToFail(
+            value = "A slow cluster's first change that is mostly expressions can pass its bound",
+            withExceptions = AssertionError.class)
+    void theFirstBoundCoversASlowClusterToo() {
+        assertThat(CostModel.upperSeconds(4.2, 0, Speed.learntFrom(List.of()))).isGreaterThan(33.1);
     }
 
     @Test

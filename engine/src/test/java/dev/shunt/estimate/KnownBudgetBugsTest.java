@@ -368,6 +368,34 @@ class KnownBudgetBugsTest {
         assertThreeViewsAreRefusedOrLeaveRoom("SELECT parcel, sum(kg) FROM scans GROUP BY 1", 450_000);
     }
 
+    /** The last view needs one more column in the join's index, so a wider index replaces that. */
+    @Test
+    @ExpectedToFail(
+            value = "Views that are refused for their upkeep are admitted beside one that widens an index",
+            withExceptions = AssertionError.class)
+    void viewsThatLeaveNoRoomAreRefusedBesideOneThatWidensAnIndexToo() {
+        loadScans();
+        rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
+        String joined = "SELECT score, sum(%s) FROM scans JOIN audits USING (depot) GROUP BY 1";
+        String graph = with(joined.formatted("kg"));
+        rig.migrate(rig.plan(graph));
+        String costly = graph + """
+                CREATE VIEW v1 AS SELECT parcel, sum(kg) FROM scans GROUP BY 1;
+                CREATE VIEW v2 AS SELECT parcel + 1, sum(kg) FROM scans GROUP BY 1;
+                """;
+        Plan widening = rig.plan(costly + "CREATE VIEW v3 AS " + joined.formatted("parcel"));
+        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
+        StoreId index = rig.live().dataflow().stores().get(2).id();
+        var traffic = new Observations.Traffic(0.9, 0.5, Map.of(scans, 450_000.0, index, 450_000.0));
+        // Not an assertion, whose failure would pass for the expected one.
+        var _ = Judge.objections(rig.forecast(rig.plan(costly), traffic, Budget.UNLIMITED), Budget.UNLIMITED, MUCH_DISK)
+                .getFirst();
+
+        Forecast forecast = rig.forecast(widening, traffic, Budget.UNLIMITED);
+
+        assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isNotEmpty();
+    }
+
     /** Nothing is retained, so the load is that of the new graph alone. */
     private void assertThreeViewsAreRefusedOrLeaveRoom(String replaced, double itsRowsPerSecond) {
         loadScans();

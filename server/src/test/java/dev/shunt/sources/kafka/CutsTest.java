@@ -114,6 +114,20 @@ class CutsTest {
         assertThat(heldAt(NOW + 51_000)).isEmpty();
     }
 
+    /** The other change is on its way to the right partition. Had no table been added, the transaction would wait for it. */
+    @Test
+    @ExpectedToFail(
+            value = "Debezium's transactions: one lands in parts if a partition stalls just as a table is added",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhosePartitionStallsAsATableIsAdded() {
+        debezium.beginUnevenly();
+        announce();
+        debezium.add(LEFT, 0, "shop 7", NOW);
+        debezium.ends().add("shop", "7:600", Map.of("t", 2L), NOW);
+
+        assertThat(heldAt(NOW + 5_000)).isEqualTo(Map.of(LEFT, 0L));
+    }
+
     @Test
     void changesThatNeverComeHoldUpASourceOnceAnHour() {
         long late = NOW + AnnouncedEnds.PATIENCE.toMillis() + 1;
