@@ -654,3 +654,75 @@ On four cores that builds shared, at loads of 73 to 210. No answer was wrong and
 
 `heavy` found views "stale for 51 s with no rebuild under way". The log has a person's edit of those views building them for the last 44 s of that, in part on two nodes,
 at a load of up to 183. The judge counts only the cluster's own rebuild. It was not changed, and the run was not repeated.
+
+## 2027-01-05: single runs between 1c158207 and 3b836f90
+
+Each was made once, on a shared machine, by someone who made or attacked a fix, and is recorded from their log or account. "About" means a working tree near that commit.
+
+| What | Commit | Seed | Result |
+|---|---|--:|---|
+| `upgrade` | after f0e9113d | 2869 | Held. A writer waited 8.5 s at most, against 34.5 s in (au) |
+| `upgrade` | about 5084d213 | 8143 | Held |
+| `upgrade` | about 445f6dd5 | 4417 | Held, narrowly: a view lagged by 9.9 s, at a load of 124 |
+| `vouch`, `disks`, `access` | 245148c7 | 4471 | Held |
+| `slow`, `kafka` | after the fix of false verdicts of "slow" | 2869 | Held |
+| `large`, `large_faults` | 6e9b0a66 | 4177 | Held |
+| `mixture` | about 6e9b0a66 | 2869 | **P3, P5, P34 and P44 broken.** Two `apply`s [passed 240 s](bug-migration-begins-during-a-load.md#a-migration-ended-only-after-a-load), and a view said that it was catching up for 133 s beyond that |
+| The probes of the group `changes` | about 6e9b0a66 | | 19 of 19 passed |
+| Random edits against PostgreSQL (`edits --random`) | about c0c0a211 | 201 new ones | 200 passed, and one was void, as PostgreSQL timed out. An earlier run was discarded: the tree was built under it, which failed one seed |
+| The clients | about c0c0a211 | | 16 of 16 passed |
+
+## 2027-01-05: the whole list after the last fixes, at 3b836f90
+
+Run once by someone who wrote none of the code, with `--seed 7346 --jobs 7`, in 15 minutes. A simulation took some 19 cores when it began, and had gone five minutes later.
+Even alone the check kept the load average near 120 on 32 cores. No check was changed, and nothing was run again. All 36 checks were judged, and **34 held**.
+**There was no wrong answer, no lost write, and no node that exited without cause.** The referee and the findings' probes were not run here.
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `mixture` | 5,323 | 8,527 | 5 | 11.5, 91.5 | **P3, P5, P25, P34, P37, P44** (av) **and P3, P10, P25 broken** (aw) |
+| `heavy` | 1,591 | 2,579 | 2 | 4.3, 4.3 | **P3 broken** (ax) |
+| `large_faults` | 7,817 | 7,772 | 3 | 6.9, 5.3 | Held, with all three faults in mid-load |
+| `replaced` | 1,222 | 2,366 | 0 | 1.2, 1.1 | Held, with all three disks replaced in mid-load |
+| `crashes` | 2,086 | 5,703 | 17 | 3.6, 4.2 | Held |
+| `pauses` | 10,847 | 17,492 | 16 | 4.4, 4.5 | Held |
+| `steps` | 4,840 | 4,203 | 4 | 5.1, 5.8 | Held |
+| `team` | 4,029 | 7,677 | 16 | 9.5, 8.6 | Held |
+| `storm` | 6,014 | 10,717 | 37 | 8.1, 9.5 | Held |
+| `disks` | 1,362 | 2,647 | 10 | 4.0, 4.8 | Held |
+| `cuts` | 4,404 | 4,800 | 40 | 3.7, 4.3 | Held |
+| `slow` | 2,906 | 4,808 | 45 | 5.8, 7.9 | Held |
+| `large` | 9,302 | 7,213 | 0 | 2.4, 3.4 | Held |
+| `budgets` | 1,739 | 3,240 | 12 | 3.7, 3.9 | Held |
+| `members` | 1,455 | 3,445 | 14 | 7.8, 5.8 | Held |
+| `upgrade` | 1,483 | 2,684 | 30 | 6.5, 7.4 | Held |
+| `full_disks` | 1,498 | 2,569 | 18 | 2.4, 2.6 | Held |
+| `restores` | 462 | 992 | 4 | 4.4, 5.8 | Held |
+| `elections` | 1,555 | 1,852 | 25 | 2.6, 2.1 | Held |
+| `vouch` | 782 | 1,725 | 14 | 2.6, 4.8 | Held |
+| `damage` | 699 | 1,411 | 10 | 4.1, 4.3 | Held |
+| `kafka` | 2,273 | 1,609 | 45 | 3.5, 4.5 | Held |
+| `access` | 3,336 | 1,946 | 0 | 3.5, 3.5 | Held |
+| `self_check` | 755 | 792 | 2 | 1.4, 1.6 | Held, and all 30 doctored records were caught |
+| Twelve short probes | | | | | Held |
+
+**(av) Three `apply`s had not ended after 240 s**, beside large transactions of `items_b` that followed each other, and seven faults. Their migrations took 275 to 283 s, and all ended within a second of the last `COPY`.
+- Two changed views of `items_b`. That is the known issue "A migration can end only after a large transaction of a table that it reads".
+- **The third, a rebuild of `grouped_a`, reads only `items_a`. No known issue covered it at this commit, and it has no test.** It had read its rows after 14 s and was cancelled after 85 s, but took 281 s to end. Three rebuilds of another view of `items_a` began and ended meanwhile.
+  The live version still retained the old state of `ranked_b`. A rebuild frees such state, so its footprint takes in the tables below that, and it waits for their loads.
+  The planner alone shows this: for these edits `PlanFootprint.dependsOnAny(items_b)` is true, and is false if nothing is retained or the change is green. That this held up the run is inferred.
+- The judge excuses a stopped view only until `apply` has been given up. So the rebuild's last 91 s count against P3, P25 and P44, and its `cancel`, which did roll back, against P37. The view said that it was catching up.
+
+**(aw) Faults held up views for up to 13.0 s, and a transaction on the counter for 11.5 s.** Three nodes shared four cores with large transactions and three or four migrations.
+The known issue "On a machine with several times more work than cores" covers these.
+- 13.0 and 11.5 s: a move of leaders and a heavy write cost three generations in 6 s.
+- 11.0 s: the coordinator was killed when the views were 4.8 s behind. The next generation began 3.5 s later.
+- A view was set aside for 48 s before its rebuild began, where 30 s are allowed. All nodes were killed in that time, and then the coordinator. Neither of the first two coordinators lasted over 12 s more, and the third began the rebuild after 11 s.
+
+**(ax) A view was set aside for 32 s "with no rebuild under way"**, as with seed 7412 above. A person's migration of that view began again after 4.5 s, and built it in 28 s. The view said that it was catching up.
+The judge counts only the cluster's own rebuild, so we take this for its error, but it stands as broken. No known issue covers it.
+
+### P6 was judged twice
+A second review found the present check of P6 looser than that of 1c158207. Two made-up records pass it: a running sum that redoes two saved ranges, and one that redoes its whole saved scan after its saved rows had stood still for 14 s.
+So all 24 records were also judged by the checker of 1c158207. **P6 held under both,** and their other verdicts are the same.
+Neither sees a saved scan that is redone before a view's first backfill has ended. So "P6 held" is about whole backfills, and ranges rest on the simulation's tests.
