@@ -726,3 +726,31 @@ The judge counts only the cluster's own rebuild, so we take this for its error, 
 A second review found the present check of P6 looser than that of 1c158207. Two made-up records pass it: a running sum that redoes two saved ranges, and one that redoes its whole saved scan after its saved rows had stood still for 14 s.
 So all 24 records were also judged by the checker of 1c158207. **P6 held under both,** and their other verdicts are the same.
 Neither sees a saved scan that is redone before a view's first backfill has ended. So "P6 held" is about whole backfills, and ranges rest on the simulation's tests.
+
+## 2027-01-05: six checks after the fix of a rebuild's footprint, at e972e5e4
+
+Run once by someone who wrote none of the code, with `--seed 7346`, beside CI. The load average reached 102 on 32 cores. No check was changed. **All six held.** The other 30 were not run at this commit.
+
+| Scenario | Cores | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|--:|---|---|
+| `mixture` | 6 | 10,731 | 9,357 | 5 | 6.2, 6.5 | Held |
+| `team` | 5 | 3,549 | 5,286 | 16 | 3.2, 3.4 | Held |
+| `crashes` | 5 | 2,468 | 5,434 | 17 | 4.5, 4.8 | Held |
+| `budgets` | 5 | 2,259 | 4,082 | 12 | 2.9, 3.7 | Held |
+| `window`, `rebuild_start` | 5 | | | | | Held |
+
+**That `mixture` held does not show that (av) is fixed.** Its patch of `ranked_b` was cancelled this time, so no state of a view of `items_b` was retained. It also had six cores, not four.
+Three of its `apply`s still took 140 to 205 s, mostly in the queue.
+
+So the case was staged with a script that is not kept. A green change of a view of one table leaves retained state. A rebuild of a view of another table begins, with `--cpu-share 1%`.
+Then a `COPY` of a million rows into the first table begins, and the rebuild is cancelled.
+
+| Commit | The cancel took | It ended |
+|---|--:|---|
+| 5979d1f6, before the fix | 24.6 s | 0.3 s after the `COPY` |
+| e972e5e4 | 8.4 s | 17 s before the `COPY` |
+| e972e5e4, and a follower is then killed in mid-load | 7.6 s | 17 s before the `COPY` |
+
+The remaining 8 s were not traced. The counts in three views were right afterwards, and so were those of a change back to the retained definition.
+- A rebuild that is applied *during* the `COPY` waits for it before it begins, at both commits (20 and 23 s), as [the page on clients](../docs/clients.md) says.
+- Two runs without a cancel showed nothing. At e972e5e4 the rebuild took 2 s, too little to meet the load. At 5979d1f6 the cluster could not start, as its ports were taken.
