@@ -57,7 +57,7 @@ final class FootprintFinder {
                 .filter(id -> !liveStores.containsKey(id)));
         Set<StoreId> own = sorted(Stream.concat(changedStores.stream(), added.stream()));
         Set<StoreId> readStores = sorted(Stream.concat(
-                        readIn(live, live.dataflow(), changed, own),
+                        readInLive(changed, own),
                         plans.stream()
                                 .flatMap(plan -> Stream.concat(
                                         readIn(live, plan.transition(), Set.of(), own),
@@ -165,6 +165,14 @@ final class FootprintFinder {
                         .filter(Objects::nonNull)
                         .noneMatch(label::hasContentsOf))
                 .map(Label::store);
+    }
+
+    /** A rebuild frees retained stores at its start. It does not read what feeds them, so it need not wait for a load of that. */
+    private Stream<StoreId> readInLive(Set<String> changed, Set<StoreId> own) {
+        Set<StoreId> inUse = released.dataflow().storesById().keySet();
+        Set<StoreId> notJustFreed = sorted(own.stream()
+                .filter(id -> inUse.contains(id) || dataflows.stream().anyMatch(stores -> stores.containsKey(id))));
+        return Stream.concat(own.stream(), readIn(live, live.dataflow(), changed, notJustFreed));
     }
 
     private static Stream<StoreId> readIn(

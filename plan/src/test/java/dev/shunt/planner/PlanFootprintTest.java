@@ -6,6 +6,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.util.List;
@@ -121,6 +122,31 @@ class PlanFootprintTest {
                 .isEmpty();
     }
 
+    @Test
+    void aRebuildDoesNotDependOnATableForFreeingWhatWasRetainedOfIt() {
+        String graph = """
+                CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);
+                CREATE TABLE u (id INT PRIMARY KEY, c INT, d INT);
+                CREATE MATERIALIZED VIEW of_t AS SELECT count(*) FROM t GROUP BY a;
+                CREATE MATERIALIZED VIEW of_u AS SELECT count(*) FROM u GROUP BY c;
+                """;
+        String regrouped = graph.replace("BY c", "BY d");
+        makeLive(graph);
+        makeLive(regrouped);
+
+        Rebase rebuild = plan(regrouped.replace("BY a", "BY b"), true);
+
+        assertThat(rebuild.plan().rebuild()).isPresent();
+        assertThat(rebuild.footprint().dependsOnAny(storesOf("t"))).isTrue();
+        assertThat(rebuild.footprint().dependsOnAny(storesOf("u"))).isFalse();
+        // A revert would use what the rebuild frees.
+        assertThat(rebuild.footprint().overlapWith(plan(graph).footprint())).isPresent();
+    }
+
+    private List<StoreId> storesOf(String table) {
+        return live.catalog().relations().get(table).stores().toList();
+    }
+
     private Optional<String> overlap(String one, String other) {
         return plan(one).footprint().overlapWith(plan(other).footprint());
     }
@@ -130,8 +156,13 @@ class PlanFootprintTest {
     }
 
     private Rebase plan(String sql) {
+        return plan(sql, false);
+    }
+
+    private Rebase plan(String sql, boolean allowRebuild) {
         List<SourceFile> files = List.of(new SourceFile("graph.sql", sql));
-        Plan plan = planner.plan(live, files, new PlanOptions(false, false, false, Optional.empty(), 1), freeNumber);
+        Plan plan =
+                planner.plan(live, files, new PlanOptions(false, allowRebuild, false, Optional.empty(), 1), freeNumber);
         freeNumber = plan.nextFreeNumber();
         List<DefinitionEdit> edits = new GraphText(live.sources()).editsTo(new GraphText(files));
         return new Rebase(
