@@ -49,6 +49,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -281,6 +282,40 @@ class CostlyLoadTest {
         assertEndsDuringTheLoad(cluster.operator.cancel(begun.id()), Phase.ROLLED_BACK);
         assertThat(ledger().latest().freeze()).isEmpty();
         assertThat(await(cluster.operator.status()).catchingUp()).isEmpty();
+    }
+
+    /** The audits check the last read, which has the whole load. */
+    @ParameterizedTest
+    @CsvSource({"DONE,false", "DONE,true", "ROLLED_BACK,false", "ROLLED_BACK,true"})
+    void aRebuildEndsDuringALoadOfATableWhoseRetainedStateItFrees(Phase end, boolean crash) {
+        List<StoreId> retained = retainAViewOfNotes();
+        slowEpochs();
+        MigrationReport begun = regroup(new PlanOptions(false, true, true, Optional.empty()));
+        world.runUntil("the stop", PATIENCE, () -> ledger().latest().freeze().isPresent());
+        assertThat(cluster.state().journal().dataflow().storesById().keySet()).doesNotContainAnyElementsOf(retained);
+        CommitPoint load = loadOfNotes();
+        assertThat(cluster.state().journal().filling()).hasSize(1);
+
+        CompletableFuture<MigrationReport> ended =
+                end == Phase.DONE ? cluster.operator.follow(begun) : cluster.operator.cancel(begun.id());
+        if (crash) {
+            world.runFor(ofMillis(100));
+            for (NodeId node : cluster.nodes()) {
+                cluster.crash(node);
+                cluster.revive(node);
+            }
+        }
+
+        assertEndsDuringTheLoad(ended, end);
+        assertThat(await(cluster.operator.status()).catchingUp()).isEmpty();
+        if (crash) {
+            for (NodeId node : cluster.nodes()) {
+                cluster.crash(node);
+                cluster.revive(node);
+            }
+        }
+        awaitReadable(load);
+        assertThat(await(client().read(true, Duration.ZERO, _ -> true)).rows()).containsKeys("topics", "by_customer");
     }
 
     @Test
@@ -728,12 +763,34 @@ class CostlyLoadTest {
                 .isTrue();
     }
 
-    private void loadOfNotes() {
+    /** Adds one and drops it. Returns its stores. */
+    private List<StoreId> retainAViewOfNotes() {
+        var options = new PlanOptions(false, false, true, Optional.empty(), PATIENCE.toMillis());
+        await(cluster.operator
+                .editInAView("lots", "SELECT id % 5 AS lot, count(*) AS n FROM notes GROUP BY id % 5", options)
+                .thenCompose(cluster.operator::follow));
+        List<StoreId> stores = cluster.state()
+                .journal()
+                .live()
+                .catalog()
+                .relations()
+                .get("lots")
+                .stores()
+                .toList();
+        await(cluster.operator.follow(
+                await(cluster.operator.begin(GRAPH, options)).orElseThrow()));
+        assertThat(cluster.state().journal().live().catalog().relations()).doesNotContainKey("lots");
+        assertThat(cluster.state().journal().dataflow().storesById().keySet()).containsAll(stores);
+        return stores;
+    }
+
+    private CommitPoint loadOfNotes() {
         List<Put> notes = IntStream.range(FIRST_KEY, FIRST_KEY + 2 * ALWAYS_LARGE_ROWS)
                 .mapToObj(id -> put("notes", id, 1 + id % 3))
                 .toList();
-        pointOf(client().load(basis, notes));
+        CommitPoint load = pointOf(client().load(basis, notes));
         chargeForRows();
+        return load;
     }
 
     private void slowEpochs() {
