@@ -53,3 +53,12 @@ a rebuild of a view of the loaded table was queued for 130 s and then scanned sl
 
 **Cost.** A large transaction can wait up to a minute, or again after a failover, and one inside `BEGIN` that has read rows is more likely to meet a conflict then. No format changed, but at level 2 the ledger
 now ends migrations on `PublishInterim`.
+
+## A rebuild still waited for loads of a table that it did not read
+**How it showed.** In `mixture` (seed 7346) a cancelled rebuild of a view of one table took 281 s, and ended with the loads of another.
+
+**Cause.** A rebuild frees retained state at its start. Its footprint counted all that feeds that state as read, so it took in the tables of whatever had been changed last.
+
+**Fix.** The freed stores stay in the footprint, so a `revert` that needs them still overlaps. What feeds them does not. No format changed.
+
+**Tests.** `PlanFootprintTest.aRebuildDoesNotDependOnATable…` and `CostlyLoadTest.aRebuildEndsDuringALoadOfATableWhoseRetainedStateItFrees` fail without it.
