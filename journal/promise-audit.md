@@ -754,3 +754,9 @@ Then a `COPY` of a million rows into the first table begins, and the rebuild is 
 The remaining 8 s were not traced. The counts in three views were right afterwards, and so were those of a change back to the retained definition.
 - A rebuild that is applied *during* the `COPY` waits for it before it begins, at both commits (20 and 23 s), as [the page on clients](../docs/clients.md) says.
 - Two runs without a cancel showed nothing. At e972e5e4 the rebuild took 2 s, too little to meet the load. At 5979d1f6 the cluster could not start, as its ports were taken.
+
+## 2027-01-05: the simulation and the findings' probes, after the last fixes
+- **`RandomFaultsTest` at cb114298**, with `-Dsimulation.first=7300000 -Dsimulation.seeds=3500`: all twelve storms passed, about 10,000 runs in all.
+- **The findings' probes at a2ecfc4e**, beside the full tests: 21 of 21 on lost data, 6 of 6 on access and 10 of 10 on faulty nodes passed.
+- `./shunt demo` passed at a2ecfc4e on two cores, from a clean clone with an empty Maven cache.
+- **Not run:** the referee's failovers at the full rate with two more seeds, its `--faults` on `larkspur`, and three new seeds for each of `large`, `large_faults` and `mixture`.
