@@ -760,3 +760,13 @@ The remaining 8 s were not traced. The counts in three views were right afterwar
 - **The findings' probes at a2ecfc4e**, beside the full tests: 21 of 21 on lost data, 6 of 6 on access and 10 of 10 on faulty nodes passed.
 - `./shunt demo` passed at a2ecfc4e on two cores, from a clean clone with an empty Maven cache.
 - **Not run:** the referee's failovers at the full rate with two more seeds, its `--faults` on `larkspur`, and three new seeds for each of `large`, `large_faults` and `mixture`.
+- At a2ecfc4e the probes on large transactions passed too, 10 of 10. At 29c7efa4, 71 of the 72 on wrong answers and inputs passed. The other is `delete_miscounts_behind_a_load`.
+
+## 2027-01-05: `PromisesIT` failed at 29c7efa4, by two errors of the audit
+- **"1 migrations began" for a refusal.** A change over its budget came during a large `COPY`. It was queued as number 29, and refused at its turn with exit 3, as
+  [the page on teams](../docs/teams.md) says. The check took every new number for a migration that had begun. It now lets a refusal have one number, if
+  `history` shows that one as refused, with no work and no disk, and the command was not told `--no-wait`. The live version must be the same, and no view may have stopped, as before.
+- **"Not listed as a rebuild".** An `apply` lost its cluster, and exited with 5. When it was run again the migration had ended, so it printed a plan with no tables.
+  For such a command alone, the check now reads the plan of that migration from `history`.
+
+`RebuildAndHoldChecksTest` doctors each condition. The seed, timing and workload are unchanged.

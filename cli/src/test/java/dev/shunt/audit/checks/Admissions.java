@@ -4,6 +4,7 @@ import static dev.shunt.audit.checks.Violation.Promise.ADMITTED_MEANS_FINISHED;
 import static dev.shunt.audit.checks.Violation.Promise.COMMANDS;
 import static dev.shunt.audit.checks.Violation.Promise.REFUSED_MEANS_UNCHANGED;
 
+import dev.shunt.audit.history.EndedMigrations;
 import dev.shunt.audit.history.Event.Command;
 import dev.shunt.audit.history.Event.Migration;
 import dev.shunt.audit.history.Event.Migration.Kind;
@@ -25,7 +26,8 @@ record Admissions(History history, Findings findings) {
         Command command = migration.commands().getFirst();
         long begun = migration.newestAfter() - before.newestAfter();
         if (migration.commands().stream().allMatch(it -> it.exit() == Command.REFUSED)) {
-            if (begun != 0 || migration.liveAfter() != before.liveAfter()) {
+            boolean onlyWaited = begun == 1 && wasRefusedInTheQueue(migration);
+            if ((begun != 0 && !onlyWaited) || migration.liveAfter() != before.liveAfter()) {
                 findings.add(REFUSED_MEANS_UNCHANGED, begun + " migrations began for " + migration);
             }
         } else if (migration.kind() == Kind.REBUILD
@@ -37,5 +39,11 @@ record Admissions(History history, Findings findings) {
                 && !command.output().contains("would be admitted with --")) {
             findings.add(COMMANDS, "the refusal names no limit that would be admitted: " + command);
         }
+    }
+
+    /** A change that must wait, as for a large load, gets its number at once, and is judged when its turn comes. */
+    private boolean wasRefusedInTheQueue(Migration migration) {
+        boolean mayWait = migration.kind() != Kind.BLOCKED && migration.kind() != Kind.RACE;
+        return mayWait && new EndedMigrations(history).wasRefusedInTheQueue(migration.newestAfter());
     }
 }

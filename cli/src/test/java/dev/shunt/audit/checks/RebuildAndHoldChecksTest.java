@@ -7,6 +7,7 @@ import dev.shunt.audit.checks.Violation.Promise;
 import dev.shunt.audit.history.Call.Outcome;
 import dev.shunt.audit.history.Event.Command;
 import dev.shunt.audit.history.Event.HeldRead;
+import dev.shunt.audit.history.Event.Journal;
 import dev.shunt.audit.history.Event.Migration;
 import dev.shunt.audit.history.Event.Migration.Kind;
 import dev.shunt.audit.history.Event.Point;
@@ -115,6 +116,54 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     }
 
     @Test
+    void letsARefusalHaveANumberOnlyIfItDidNothingButWait() {
+        String waited = "\"id\":4,\"phase\":\"refused\",\"work\":[],\"unsavedWork\":[],\"diskBytes\":0";
+        events.add(command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 4));
+        events.add(journal(waited));
+        assertThat(broken()).isEmpty();
+        for (String report : List.of(
+                waited.replace("refused", "rolled_back"),
+                waited.replace("\"work\":[]", "\"work\":[{}]"),
+                waited.replace("Work\":[]", "Work\":[{}]"),
+                waited.replace(":0", ":1"),
+                waited.replace(":4", ":3"))) {
+            events.set(events.size() - 1, journal(report));
+            assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
+        }
+    }
+
+    @Test
+    void findsAQueuedRefusalThatChangedSomethingOrWasNotToWait() {
+        events.add(journal("\"id\":4,\"phase\":\"refused\""));
+        events.add(journal("\"id\":5,\"phase\":\"refused\""));
+        for (Migration refusal : List.of(
+                command(Kind.OVER_BUDGET, 40, 3, REMEDY, HELD, 4),
+                command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 5),
+                command(Kind.BLOCKED, 40, 3, "", NEW, 4))) {
+            events.add(refusal);
+            assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
+            events.removeLast();
+        }
+    }
+
+    @Test
+    void takesThePlanFromTheHistoryOnlyIfTheCommandWasRunAgainTooLate() {
+        events.add(journal("\"id\":2,\"tables\":[" + LISTED + "]"));
+        events.set(1, rebuildWithNothingToChange(2));
+        assertThat(broken()).isEmpty();
+        events.set(1, rebuildWithNothingToChange(1));
+        assertStopped("not listed as a rebuild");
+
+        events.set(1, rebuildWithNothingToChange(2));
+        for (String report : List.of(
+                "\"id\":2,\"tables\":[" + LISTED.replace("rebuild", "green") + "]",
+                "\"id\":1,\"tables\":[" + LISTED + "]")) {
+            events.set(events.size() - 1, journal(report));
+            assertStopped("not listed as a rebuild");
+        }
+    }
+
+    @Test
     void findsARefusalThatStoppedViews() {
         events.set(1, rebuild(3, OLD, 1));
         assertThat(broken()).contains(Promise.STOPPED_VIEWS);
@@ -182,6 +231,15 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     private static Migration rebuild(int exit, Graph liveAfter, int newest) {
         var command = new Command(NEW, 10 * SECOND, 12 * SECOND, 1, exit, LISTED);
         return new Migration(Kind.REBUILD, List.of(command), liveAfter.edition(), newest);
+    }
+
+    private static Migration rebuildWithNothingToChange(int runs) {
+        var command = new Command(NEW, 10 * SECOND, 12 * SECOND, runs, 0, "{\"tables\":[]}");
+        return new Migration(Kind.REBUILD, List.of(command), NEW.edition(), 2);
+    }
+
+    private static Journal journal(String report) {
+        return new Journal("{\"migrations\":[{" + report + "}]}");
     }
 
     private static Migration command(Kind kind, int second, int exit, String output, Graph liveAfter, int newest) {

@@ -2,7 +2,9 @@ package dev.shunt.audit.checks;
 
 import static dev.shunt.audit.checks.Violation.Promise.STOPPED_VIEWS;
 
+import dev.shunt.audit.history.EndedMigrations;
 import dev.shunt.audit.history.Event.Command;
+import dev.shunt.audit.history.Event.Migration;
 import dev.shunt.audit.history.Event.Point;
 import dev.shunt.audit.history.Event.Read;
 import dev.shunt.audit.history.Event.StoppedRead;
@@ -24,6 +26,7 @@ final class StoppedViews {
     private final Findings findings;
     private final List<Command> rebuilds;
     private final List<Read> reads;
+    private final EndedMigrations ended;
     private final Map<Long, Point> pointsByName = new HashMap<>();
     private final Map<Command, StoppedRead> firstByRebuild = new HashMap<>();
 
@@ -33,6 +36,7 @@ final class StoppedViews {
         this.findings = findings;
         rebuilds = history.admittedRebuilds();
         reads = history.snapshots();
+        ended = new EndedMigrations(history);
     }
 
     void check() {
@@ -92,10 +96,22 @@ final class StoppedViews {
                 .findFirst();
     }
 
-    private static boolean listsAsRebuilt(Command rebuild, String view) {
+    private boolean listsAsRebuilt(Command rebuild, String view) {
         return Pattern.compile("\"name\":\"" + view + "\",[^}]*\"class\":\"rebuild\"")
-                .matcher(rebuild.output())
+                .matcher(planOf(rebuild))
                 .find();
+    }
+
+    /** A command that is run again after its migration has ended finds nothing to change, so the history has its plan. */
+    private String planOf(Command rebuild) {
+        if (rebuild.runs() == 1 || rebuild.exit() != 0 || !rebuild.output().contains("\"tables\":[]")) {
+            return rebuild.output();
+        }
+        return history.all(Migration.class).stream()
+                .filter(migration -> migration.commands().contains(rebuild))
+                .findFirst()
+                .flatMap(migration -> ended.report(migration.newestAfter()))
+                .orElse("");
     }
 
     private void add(StoppedRead read, String evidence) {
