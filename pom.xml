@@ -321,7 +321,11 @@
 
   <profiles>
     <profile>
-      <!-- For scripts/fuzz. The tests replay its findings without Jazzer, whose agent would slow all the others. -->
+      <!--
+        For scripts/fuzz, which found two faults in 4.8 million inputs to a node's port. Off: the tests replay its
+        findings without Jazzer, whose agent would slow all the others. Turn it on after a change to a parser or a
+        protocol. See journal/fuzzing-with-jazzer.md.
+      -->
       <id>fuzz</id>
       <dependencies>
         <dependency>
@@ -333,7 +337,11 @@
       </dependencies>
     </profile>
     <profile>
-      <!-- Error Prone triples the time to compile, so the launcher's build leaves it to ./check. -->
+      <!--
+        Error Prone finds likely bugs; how many was not counted. Off, as it triples the time to compile, so the
+        launcher's build leaves it to ./check. Turn it on before you push. No journal entry covers it; CONTRIBUTING.md
+        has ./check.
+      -->
       <id>lint</id>
       <build>
         <plugins>
@@ -365,6 +373,10 @@
     </profile>
     <profile>
       <!-- mvn -Ppremises -pl engine -am test-compile pitest:mutationCoverage: takes each test out of the planner's rules in turn. -->
+      <!--
+        That shows the premises which no test holds. Off, as it took ten minutes. Turn it on after adding or changing a
+        rule. journal/edits-and-premises.md has the counts.
+      -->
       <id>premises</id>
       <build>
         <plugins>

@@ -10,6 +10,9 @@ x-node: &node
   init: true
   depends_on:
     credentials: { condition: service_completed_successfully }
+  # FIRST_START lets empty volumes found a cluster; there is no gain to measure. Off, as a node that had lost its volume
+  # could vote. Set it for the first `up` only. journal/suspect-starts.md has the danger, and docs/operations.md this
+  # variable.
   entrypoint:
     - bash
     - -c

@@ -16,6 +16,8 @@ class Harness:
         self.launcher = os.path.abspath(launcher)
         self.port = int(os.environ.get("FAULTS_PORT", 11610))
         self.folder = tempfile.mkdtemp(prefix="faults-")
+        # Keeps the nodes' logs in this folder; there is no gain to measure. Off, so that a probe leaves nothing behind.
+        # Set it to look into a failure; promises/run always does. No journal entry or page in docs/ covers it.
         self.keep = os.environ.get("FAULTS_KEEP")
         self.clusters, self.cleanups = [], []
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

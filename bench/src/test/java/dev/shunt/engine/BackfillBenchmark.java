@@ -51,6 +51,8 @@ final class BackfillBenchmark {
     private static final int CHANGES_EACH_EPOCH = Integer.getInteger("changes", 2_000);
     private static final int STEADY_EPOCHS = Integer.getInteger("steady", 100);
     private static final int POINT_READS = 20_000;
+    // Times keys that arrive in random order; no figure for it is recorded. Off, so that keys are the workload's own.
+    // Turn it on to judge storage under random keys. No journal entry or page in docs/ covers it.
     private static final boolean SCATTER = Boolean.getBoolean("scatter");
 
     private final Workload workload;

@@ -72,11 +72,16 @@ final class BenchCommand implements Callable<Integer> {
             description = "Leave out changes that no later one builds on.")
     private List<Integer> skipped = new ArrayList<>();
 
+    // Shows the whole cost of a view that is computed on read. Off, as that load shows in the other latencies; no
+    // figure for it is recorded. Turn it on when readers scan whole views. No journal entry covers it; see
+    // docs/benchmarks.md.
     @Option(
             names = "--whole-reads",
             description = "After each swap, read all of each edited view, and not only 1,000 rows.")
     private boolean wholeReads;
 
+    // Times the naive walk, to compare with. Off, as it is slower: change 11 wrote 29,368 rows rather than 291. Turn it
+    // on to see what reuse saves, or to try estimates on longer changes. See journal/patches-and-roll-ups.md.
     @Option(names = "--full-refresh", description = "Apply the changes with that flag, which makes them longer.")
     private boolean fullRefresh;
 
@@ -98,6 +103,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--loaded", description = "All parts have been loaded. Go on from there.")
     private boolean loaded;
 
+    // Checks the base tables' values without a peer. Off, as it scans them all; that time was not measured. Turn it on
+    // for sizes beyond --verify. No journal entry covers it; see docs/benchmarks.md.
     @Option(
             names = "--check-totals",
             description = "Before and after the traffic, compare sums over the base tables with the generator's.")
@@ -118,6 +125,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "FOLDER", description = "Where its folder is made.")
     private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
+    // This and --duckdb give a peer's times to compare with, which docs/benchmarks.md lists. Off, as Shunt ships with
+    // neither. Turn them on for figures that you publish, as scripts/bench-with-peers does. No journal entry covers
+    // them.
     @Option(
             names = "--postgres",
             paramLabel = "JDBC_URL",
@@ -130,6 +140,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--duckdb-threads", paramLabel = "COUNT", description = "DuckDB's threads.")
     private int duckDbThreads = 8;
 
+    // Finds a wrong value in an updated row, which the counts miss. Off, as it needs --postgres and replays every write
+    // there; that time was not measured. Turn it on whenever PostgreSQL can hold the rows. See
+    // journal/benchmark-checks.md.
     @Option(names = "--verify", description = "At the end, compare every table and view with PostgreSQL's.")
     private boolean verify;
 

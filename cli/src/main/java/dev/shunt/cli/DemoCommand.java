@@ -43,6 +43,8 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
             description = "The first node's SQL port. The default is ${DEFAULT-VALUE}.")
     private int port;
 
+    // Gives time to look at the console; there is no gain to measure. Off, so that the demo ends by itself. Turn it on
+    // to explore. See journal/a-new-users-trial.md.
     @Option(names = "--stay", description = "At the end, leave the cluster and its console up until you press Enter.")
     private boolean stay;
 

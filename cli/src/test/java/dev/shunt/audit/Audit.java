@@ -49,6 +49,8 @@ public final class Audit {
                             defaultValue = "migration",
                             description = "What each fault waits for, drawn from these: ${COMPLETION-CANDIDATES}")
                     List<Aim> aims,
+            // Checks the promises for a source too; there is no gain to measure. Off, as it needs PostgreSQL's server.
+            // Turn it on after a change to sources. journal/promise-audit.md has the runs.
             @Option(names = "--source", description = "Also follow a PostgreSQL server, which it starts.")
                     boolean source,
             @Parameters(paramLabel = "FAULT", arity = "1..*", description = "${COMPLETION-CANDIDATES}")

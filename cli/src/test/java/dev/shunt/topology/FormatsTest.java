@@ -84,6 +84,8 @@ class FormatsTest {
         Path file = FOLDER.resolve(name + ".txt");
         var now = new ArrayList<>(List.of(heading));
         now.addAll(shapes);
+        // Saves writing the file by hand; there is no gain to measure. Off, so that a changed format fails the test.
+        // Turn it on once you have changed one on purpose. See journal/formats.md and CONTRIBUTING.md.
         if (Boolean.getBoolean("formats.update")
                 && !(Files.exists(file) && Files.readAllLines(file).contains(heading))) {
             Files.write(file, now);

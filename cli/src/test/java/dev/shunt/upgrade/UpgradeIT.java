@@ -71,7 +71,11 @@ class UpgradeIT {
         }
     }
 
-    /** Before a release: {@code -Dupgrade.from=} the launcher of the one before. */
+    /**
+     * {@code -Dupgrade.from=} the launcher of the last release runs this test and the next, which try a real upgrade;
+     * there is no gain to measure. Off, as it needs that release built. Turn it on before each release. See
+     * journal/feature-levels.md.
+     */
     @Test
     @EnabledIfSystemProperty(named = "upgrade.from", matches = ".+")
     void comesFromAKeptRelease() throws Exception {

@@ -10,7 +10,9 @@ import java.util.regex.Pattern;
  * docs/sources.md describes each setting.
  *
  * @param tables for each table here, the table or topic that it comes from
- * @param rejects the table for records that cannot be read; without one, such a record stops the source
+ * @param rejects the table for records that cannot be read; without one, such a record stops the source. With one it
+ *     goes on, a gain that was not measured. Off, as the record's row then stays as it was. Name one when a stale row
+ *     is better than a stopped feed. No journal entry covers the choice; see docs/sources.md.
  */
 public record SourceSpec(
         Map<String, String> tables, Optional<String> rejects, Optional<Postgres> postgres, Optional<Kafka> kafka) {
@@ -36,6 +38,9 @@ public record SourceSpec(
             String publication,
             Optional<String> passwordEnv,
             Optional<String> passwordFile,
+            // With verify-full, TLS is required and the server is checked; the cost was not measured. Off, as that
+            // needs the server's authority. Set both of these on a network that you do not trust. No journal entry
+            // covers them; see docs/sources.md.
             Optional<String> sslMode,
             Optional<String> sslRootCert) {
         /** The driver's parameters are left out, as some hold secrets and others load classes. */
@@ -54,6 +59,8 @@ public record SourceSpec(
     public record Kafka(
             String brokers,
             Format format,
+            // Turns on TLS or SASL; the cost was not measured. Off, as the settings are the brokers' to choose. Name a
+            // file when they ask for either. No journal entry covers it; see docs/sources.md.
             Optional<String> propertiesFile,
             Optional<Decimals> decimals,
             Optional<Timestamps> timestamps) {

@@ -38,6 +38,9 @@ record Encryption(Consumer<Channel> dialled, Consumer<Channel> accepted) {
 
     private static SslContext context(SslContextBuilder builder, Credentials credentials) {
         try {
+            // -Dio.netty.handler.ssl.noOpenSsl=true picks the JDK's TLS, which needs no native code. Off, as with only
+            // the quick compiler that took 83 to 115 CPU seconds for each GB, against 2.1 to 2.7. Turn it on only if
+            // BoringSSL misbehaves. See journal/tls-provider.md.
             return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                     .protocols(SslProtocols.TLS_v1_3)
                     .trustManager(credentials.authorities())

@@ -61,6 +61,8 @@ final class Statistics {
         dearestClassByEdit.forEach((edit, classes) -> text.append("%-26s %s%n".formatted(edit, classes)));
         rules.forEach((rule, times) -> text.append("%6d %s%n".formatted(times, rule)));
         text.append(needlessWork.size()).append(" harmless changes were not metadata\n");
+        // -Dfuzz.needless=N prints the N shortest; there is no gain to measure. Off, as they are not failures. Turn it
+        // on to look for a rule that the planner lacks. journal/fuzzing-against-postgresql.md counts them.
         needlessWork.stream()
                 .sorted(Comparator.comparingInt(String::length))
                 .limit(Integer.getInteger("fuzz.needless", 0))

@@ -30,6 +30,8 @@ class GoldenPlansTest {
                     .next()
                     .dataflow();
             String text = explain(plan, fresh);
+            // Saves writing a plan by hand; there is no gain to measure. Off, so that no plan is accepted unread. Turn
+            // it on for a new or emptied scenario. No journal entry or page in docs/ covers it.
             if (edit.plan().isEmpty() && Boolean.getBoolean("golden.write")) {
                 write(scenario, text);
             } else {

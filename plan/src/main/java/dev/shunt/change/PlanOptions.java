@@ -3,7 +3,7 @@ package dev.shunt.change;
 import java.util.Optional;
 
 /**
- * What a plan may do.
+ * What a plan may do. The command line's PlanFlags and BudgetFlags say why each switch is off, and when to turn it on.
  *
  * @param retainMillis how long the state of the version that it replaces is kept fresh, so that going back takes no work
  * @param hold whether the new version is only built and kept fresh, until it is promoted or cancelled

@@ -44,12 +44,18 @@ public final class Referee implements Callable<Integer> {
     @Option(names = "--settle", description = "Seconds of plain traffic between changes.")
     int settle = 2;
 
+    // Checks the promises while nodes fail. Off, as it needs three nodes, and faults spoil the timings. Turn it on
+    // after a change to the log or to failover. journal/fault-runs.md has each run's findings and lag.
     @Option(names = "--faults", description = "Kill, pause or wipe nodes, one fault a change.")
     boolean faults;
 
+    // Times the naive walk, to compare with. Off, as it is slower. Turn it on to see what reuse saves: 291 rows written
+    // rather than 29,368 in change 11. See journal/baseline.md and journal/patches-and-roll-ups.md.
     @Option(names = "--full-refresh", description = "Recompute all that a naive walk would.")
     boolean fullRefresh;
 
+    // Saves the replay in PostgreSQL; that time was not measured. Off, as wrong rows would go unseen. Turn it on for
+    // sizes beyond PostgreSQL, or to repeat a timing that was verified once, as in journal/baseline.md.
     @Option(names = "--no-verify", description = "For sizes beyond PostgreSQL: compare no contents.")
     boolean noVerify;
 

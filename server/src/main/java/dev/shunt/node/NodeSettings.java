@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * How to run one node.
+ * How to run one node. The last four are off by default; the command line's NodeCommand says why, and when to set each.
  *
  * @param founding the cluster as it was first started
  * @param peers the founders and any nodes added since, by number, at least up to this one

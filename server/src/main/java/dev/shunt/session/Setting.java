@@ -37,7 +37,12 @@ enum Setting {
             "default_transaction_isolation",
             "read committed",
             value -> Isolation.named(value).sqlName()),
+    // Guards against a stray write; there is no gain to measure. Off, as in PostgreSQL, so that clients can write. Turn
+    // it on in a session that should only read. No journal entry or page in docs/ covers it; it is PostgreSQL's
+    // setting.
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", value -> isOn(value) ? "on" : "off"),
+    // Stops a runaway statement; that gain was not measured. Off, as in PostgreSQL, since no limit suits every query.
+    // Set it for dashboards and ad hoc queries. journal/supervising-queries.md has how one is stopped.
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::inMilliseconds),
     TIME_ZONE("TimeZone", "UTC", Setting::timeZone),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
@@ -45,9 +50,12 @@ enum Setting {
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     ROW_SECURITY("row_security", "on", UnaryOperator.identity()),
+    // This and lock_timeout can be set, but do nothing.
     SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "off", UnaryOperator.identity()),
     MAX_INDEX_KEYS("max_index_keys", "32"),
     LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
+    // Frees what a silent client's transaction holds before the usual 10 minutes; that gain was not measured. Off, as
+    // in PostgreSQL. Set it for clients that leave transactions open. No journal entry covers it; see docs/clients.md.
     IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::inMilliseconds),
     /** The command line states this as it connects. JSON that one side reads only in part could drop a flag unseen. */
     COMMAND_FORMAT(Format.COMMANDS_SETTING, Integer.toString(Format.COMMANDS.version()), Setting::commandFormat),

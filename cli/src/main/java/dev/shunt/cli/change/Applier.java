@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
 
 /** Plans, asks, migrates and waits: what {@code apply} and {@code revert} share. */
 final class Applier {
+    // Lets apply run unattended; the time saved was not measured. Off, so that a person sees the plan first. Turn it on
+    // in scripts. No journal entry covers it; see docs/contract.md.
     @Option(
             names = {"-y", "--yes"},
             description = "Do not show the plan and ask first.")
@@ -58,6 +60,9 @@ final class Applier {
             description = "For the history, on a cluster without logins. The default is your name on this machine.")
     private String author = System.getProperty("user.name");
 
+    // Gives a refusal in place of a wait; there is no gain to measure. Off, as a queued change goes live with no
+    // further command. Turn it on where a late change is worse than none. journal/migrations-side-by-side.md has the
+    // queue, and docs/teams.md this flag.
     @Option(names = "--no-wait", description = "Be refused, rather than queue behind another migration.")
     private boolean noWait;
 

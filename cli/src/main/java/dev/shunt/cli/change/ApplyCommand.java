@@ -37,6 +37,9 @@ public final class ApplyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "GRAPH", description = GRAPH)
     private Path graph;
 
+    // Keeps later applies from undoing other people's changes; there is no gain to measure. Off, as it writes to your
+    // folder, which then no longer stands for the whole graph. Turn it on once, when several people edit one graph. See
+    // journal/merging-edits.md.
     @Option(
             names = "--track",
             description = "Remember this text in the folder, so that from now on only your own edits are applied.")

@@ -11,6 +11,9 @@ record BudgetFile(
         Optional<String> maxDisk,
         Optional<String> maxMemory,
         Optional<String> cpuShare,
+        // As --allow-rebuild, for these views only. The time saved was not measured. Empty, as they go stale in a
+        // rebuild. Name those whose readers can do with that. See journal/rebuilds.md. The limits above are explained
+        // in BudgetFlags.
         Optional<Set<String>> mayGoStale) {
     Budget budget() {
         return new Budget(

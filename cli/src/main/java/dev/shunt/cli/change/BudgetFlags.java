@@ -6,6 +6,10 @@ import picocli.CommandLine.Option;
 
 /** The flags that say what a migration may take. */
 final class BudgetFlags {
+    // This limit and the next two refuse a change before it starts; that gain was not measured. Off, as only you know
+    // what you can spare, and with one, apply samples again and may scan a join's stores for up to 20 s. Set one when a
+    // change must end in time, or when disk or memory is short. See journal/estimates.md and
+    // journal/bug-large-keys-pass-the-disk-limit.md.
     @Option(
             names = "--window",
             paramLabel = "DURATION",
@@ -24,6 +28,8 @@ final class BudgetFlags {
             description = "Refuse a change that could take more extra memory on any node, such as 500MB.")
     private Optional<String> memory = Optional.empty();
 
+    // Leaves more of the processors to reads and writes; that gain was not measured. Off, as it slows the change. Set
+    // it when latency matters more than the time to live. See journal/estimates.md.
     @Option(
             names = "--cpu-share",
             paramLabel = "SHARE",

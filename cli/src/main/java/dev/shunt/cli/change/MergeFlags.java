@@ -34,6 +34,9 @@ final class MergeFlags {
                     "Change only what differs from these definitions. For a checkout that has no base of its own.")
     private Optional<Path> base = Optional.empty();
 
+    // Gets an edit past a conflict; there is no gain to measure. Off, as it undoes a colleague's work. Turn it on once
+    // you have brought their change into your files. journal/merging-edits.md has the merge, and docs/teams.md this
+    // flag.
     @Option(names = "--overwrite", description = "Where your edits conflict with somebody else's, yours win.")
     private boolean overwrite;
 

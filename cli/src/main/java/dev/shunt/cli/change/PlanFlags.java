@@ -21,20 +21,35 @@ final class PlanFlags {
     @Mixin
     private BudgetFlags limits;
 
+    // Saves the upkeep of the old views while the new are built: 280 inputs rather than 290 in Larkspur's change 13.
+    // The time saved was not measured. Off, as those views go stale, and a cancel takes as long as the rebuild. Turn it
+    // on when a change does not fit its budget otherwise, and its readers can do with stale rows. See
+    // journal/rebuilds.md.
     @Option(names = "--allow-rebuild", description = "Affected views may go stale meanwhile.")
     private boolean allowRebuild;
 
+    // Lets a change drop base data; there is no gain to measure. Off, as a slip in a folder would then lose rows for
+    // good. Turn it on for one apply, when you mean to lose what its plan lists. See
+    // journal/bug-queued-plan-drops-unseen-data.md and docs/changes.md.
     @Option(names = "--allow-data-loss", description = "Base tables and their columns may be dropped.")
     private boolean allowDataLoss;
 
+    // Lets a change drop most views; there is no gain to measure. Off, as a folder with only the tables once dropped
+    // 241 views. Turn it on for one apply, when you mean to drop them. See journal/merging-edits.md.
     @Option(
             names = "--allow-mass-drop",
             description = "Over twenty views may be dropped, even if they are most of the graph.")
     private boolean allowMassDrop;
 
+    // Builds the edited views afresh, which sheds index columns that nothing reads; that gain was not measured. Off, as
+    // it does far more work: change 11 wrote 29,368 rows rather than 291. Turn it on to shed those, or to see what
+    // reuse saves. See journal/patches-and-roll-ups.md.
     @Option(names = "--full-refresh", description = "Recompute every edited view and all below it, keeping nothing.")
     private boolean fullRefresh;
 
+    // Lets you see a change's rows before others do. Neither that nor its cost was measured. Off, as both versions are
+    // kept fresh until somebody promotes or cancels. Turn it on for a change whose numbers need review. See
+    // journal/holding-a-version.md.
     @Option(
             names = "--hold",
             description =

@@ -26,6 +26,8 @@ final class InspectionOptions {
     @Parameters(paramLabel = "VIEW", description = "Only these. Default: all.")
     private List<String> names = List.of();
 
+    // A sample is quicker: 34 s at 1% against 73 s, for Larkspur's views over 20M rows. Off, as it can miss a wrong
+    // row. Turn it on when comparing all rows takes too long. See journal/verify-and-diff.md.
     @Option(
             names = "--sample",
             paramLabel = "PERCENT",

@@ -29,6 +29,8 @@ public final class BackupCommand implements Callable<Integer> {
             description = "How many connections read from each node. The default is ${DEFAULT-VALUE}.")
     private int jobs;
 
+    // Spares a restored PostgreSQL source a new copy of its tables; the time saved was not measured. Off, as the server
+    // then keeps its log. Turn it on for a backup that you will soon restore, as in a move. See journal/backup.md.
     @Option(
             names = "--keep-slots",
             description = "Copy the slot of each PostgreSQL source, so that a restored cluster can follow on from the"

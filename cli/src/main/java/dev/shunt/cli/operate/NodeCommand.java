@@ -58,6 +58,9 @@ public final class NodeCommand implements Callable<Integer> {
                     + DEFAULT_SHARDS_PER_NODE + " for each founder.")
     private Optional<Integer> shards = Optional.empty();
 
+    // Lets empty disks found a cluster; there is no gain to measure. Off, as a node that had lost its disk could vote,
+    // and lose acknowledged writes. Turn it on for a new cluster's first start only. journal/suspect-starts.md has the
+    // danger, and docs/operations.md this flag.
     @Option(
             names = "--first-start",
             description = "The cluster is new. Never pass this again: it would let a node that lost its disk vote.")
@@ -69,17 +72,27 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The address to listen on. Beyond loopback, --credentials are needed.")
     private String listen;
 
+    // Encrypts every connection, and checks who makes it. Off, so that a trial on loopback needs no keys. TLS between
+    // nodes costs about one CPU second for each GB; its cost to a cluster at full rate is not known. Turn it on beyond
+    // loopback, or on a machine shared with people whom you do not trust. See journal/tls-provider.md and
+    // journal/users-and-roles.md.
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
             description = "This node's folder from `shunt credentials`. With it, all connections need TLS and a proof.")
     private Optional<Path> credentialsFolder = Optional.empty();
 
+    // A way back in; there is no gain to measure. Off, as whoever knows the first password would be an admin again.
+    // Turn it on for one node when all admins' passwords are lost, and restart without it afterwards. No journal entry
+    // covers that; see docs/security.md. It also allows a vouch: see journal/bug-logins-outlive-their-rights.md.
     @Option(
             names = "--allow-first-password",
             description = "For a lost password: on this node, user shunt logs in with the first one in --credentials.")
     private boolean allowFirstPassword;
 
+    // Lets a secured cluster be vouched for while nodes are missing; there is no gain to measure. Off, as only those
+    // nodes may know that the admin was dropped. Turn it on for the one node that takes the vouch, and off again
+    // afterwards. See journal/bug-logins-outlive-their-rights.md.
     @Option(
             names = "--allow-vouch",
             description =

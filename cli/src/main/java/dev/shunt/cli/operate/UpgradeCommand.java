@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "upgrade", description = "Show how far an upgrade has come, or finish it.")
 public final class UpgradeCommand implements Callable<Integer> {
+    // Turns on what the release adds, including fixes that need its new records; there is no one gain to measure. Off,
+    // as until then any node can go back. Turn it on once all nodes run the release and you trust it. See
+    // journal/feature-levels.md.
     @Option(
             names = "--finish",
             description =

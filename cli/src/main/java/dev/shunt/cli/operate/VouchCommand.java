@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
         description =
                 "Let the nodes that are left serve without those that they wait for. Without --yes, only say what could be lost.")
 public final class VouchCommand implements Callable<Integer> {
+    // Ends an outage that waits for missing nodes; there is no gain to measure. Off, as writes that only they hold are
+    // lost. Turn it on when they cannot come back, and you have read what could be lost. See journal/two-of-three.md.
     @Option(names = "--yes", description = "Their disks are current, or what they lack may be lost.")
     private boolean yes;
 

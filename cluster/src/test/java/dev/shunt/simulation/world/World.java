@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 
 /** The one clock, the one source of chance and the one thread of a simulation. */
 public final class World {
+    // Prints what happens in a run. Off, as that floods the output; its cost was not measured. Turn it on to replay one
+    // failed seed. journal/simulation.md has replays, and the simulation's package-info.java the command.
     public static final boolean TRACING = Boolean.getBoolean("simulation.trace");
 
     /** Far more than any run needs, so that a loop which takes no time fails instead of hanging. */
