@@ -50,15 +50,39 @@ and then for that many changes (`AnnouncedEnds`).
 - after a backlog of a few thousand transactions, as a busy partition's oldest were forgotten before they were counted;
 - behind a filter, or with an end that was lost, however many later transactions had arrived.
 
-**Fix.** Counts are forgotten in the first two cases. And partitions keep their order: a change is not awaited once every partition of its topic has a later transaction,
+**Fix.** Counts were forgotten in the first two cases, which the next section undoes. And partitions keep their order: a change is not awaited once every partition of its topic has a later transaction,
 nor an end once a later transaction has one.
 
 **Tests.** `CutsTest`, `KafkaSourceIT.aTableThatIsAddedDoesNotWaitForChangesOfOthersThatHaveLanded`.
 
-**Still open.** While some partition of the topic is idle, a change that never comes cannot be told from one that is late. That is so behind a filter, if a connector sends a part of a transaction
-again after a restart, and just after an upgrade if 40f579d had landed a part. The source is then behind for a minute, at most once an hour and once after each failover.
-We kept the wait, as without it a stalled partition gives a wrong answer. A partition that is stalled at the very moment when a table is added still splits its transaction,
-as the counts are forgotten then (`CutsTest.soDoesOneWhosePartitionStallsAsATableIsAdded`, expected to fail). No fix was tried: it takes knowing which of the counted changes have landed already.
+## Long stalls, and stalls as a table is added
+**How it showed.** The review of the two fixes above found that a transaction still landed in parts, and its views were called fresh:
+- if a partition stalled for over a minute. The source then took the changes to be filtered out, and waited for no others for an hour;
+- if it was stalled as a table or a column was added, however briefly.
+
+A source also waited its minute in vain for a part that `40f579d` had landed, or when a connector sent a part again. Reading the code for this fix showed two more ways to land a part.
+What piled up behind a stall pushed the awaited transaction out of memory. And the oldest transactions of a long backlog landed a second before their changes in quiet partitions.
+
+**Cause.** The source guessed where it lacked knowledge. It knew nothing of changes before its position, so it dropped all counts when topics began unevenly, and needed a time limit for the rest.
+
+**Fix.** Time alone no longer ends a wait.
+- If an end counts more than has come, `LookBack` counts what lies before the position, from the time at which that transaction began. Counts are also kept after their transaction has landed.
+- After a minute the source is `stopped`, and says what it lacks. It keeps reading, and goes on by itself.
+- A wait ends without the changes only on evidence: a later transaction in each partition, a later end, or a partition that has lost records which were sent after the transaction began.
+- No topic shows that changes are filtered out ([below](#what-no-reader-can-tell)), so the operator says it, with `filtered = true`. Learning it from a change that was overtaken would not do:
+  one lost record would switch the protection off, and a filter before a quiet topic would never be learnt.
+- The oldest awaited transaction is never forgotten. If others behind it are, nothing lands until its partition has caught up (`Stall`).
+
+**Tests.** `DebeziumStallsIT`, `CutsTest`. They replace `changesThatNeverComeHoldUpASourceOnceAnHour`, which required the giving up, and `soDoesOneWhosePartitionStallsAsATableIsAdded`, whose case now needs a broker.
+All write Debezium's records by hand; no real connector was run.
+
+**Cost.** A source behind a filter used to be a minute late once an hour. Now it stops whenever a change is dropped while a partition is idle, until it is declared `filtered`. So does one that reads
+a topic which was created again beside the old topics of the same transactions. A declaration has one more optional field, which an earlier release drops.
+Adding a table or a column reads the other topics once more, for up to the last 32,768 transactions. The counts of 65,536 transactions stay in memory.
+
+### What is left
+A source that starts, as after a failover, reads only the last 32,768 ends. If a partition has stalled at an earlier transaction, and none of those has a change for it, the stall is missed
+(`CutsTest.aStallIsFoundAtTheFarEndOfALongBacklog`, expected to fail). It takes a scout that reads a backlog a piece at a time, in step with the ends. That was not tried.
 
 ## What no reader can tell
 Take two histories. In one, a transaction has a single change, and then the database is idle. In the other it has two, and the connector stalls after the first. Without
@@ -68,4 +92,6 @@ retired. Waiting for a later transaction is that second reader, and worse: each 
 as the topic of transactions is off by default, and SQL Server's connector writes an end there only when the next transaction begins.
 So the source lands after a second. `CutsTest` has the case.
 
-The same holds for a change that an end has counted: it may be late, or filtered out. There the source waits for a minute, is behind meanwhile, and then takes it to be filtered out.
+The same holds for a change that an end has counted: it may be late, or filtered out. While a partition of its topic is idle, the topics are the same in both histories, and the brokers know nothing of what a producer holds.
+Kafka Connect's producer tries for ever. So a reader that is never wrong must wait until it is told which it is. The source does that, and one that is declared `filtered` cannot notice a stall.
+Nor can a change that is late be told from one that Kafka has removed, if a partition has lost records that were sent after the transaction began. That wait ends after a minute, or no compacted topic could be read.

@@ -1,5 +1,6 @@
 package dev.shunt.admin;
 
+import dev.shunt.value.Since;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -55,7 +56,11 @@ public record SourceSpec(
         }
     }
 
-    /** {@code decimals} and {@code timestamps} say how to read messages that carry no schema. */
+    /**
+     * {@code decimals} and {@code timestamps} say how to read messages that carry no schema.
+     *
+     * @param filtered whether some of Debezium's changes never reach the topics; a release that does not know it skips it
+     */
     public record Kafka(
             String brokers,
             Format format,
@@ -63,9 +68,19 @@ public record SourceSpec(
             // file when they ask for either. No journal entry covers it; see docs/sources.md.
             Optional<String> propertiesFile,
             Optional<Decimals> decimals,
-            Optional<Timestamps> timestamps) {
+            Optional<Timestamps> timestamps,
+            @Since(2) Optional<Boolean> filtered) {
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");
+        }
+
+        public Kafka(
+                String brokers,
+                Format format,
+                Optional<String> propertiesFile,
+                Optional<Decimals> decimals,
+                Optional<Timestamps> timestamps) {
+            this(brokers, format, propertiesFile, decimals, timestamps, Optional.empty());
         }
     }
 

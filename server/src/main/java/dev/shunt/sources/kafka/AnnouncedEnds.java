@@ -1,69 +1,128 @@
 package dev.shunt.sources.kafka;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
 
 /**
- * The ends that Debezium has announced, each with the number of changes that it sent to each topic. They show when one partition
- * has stalled, while the others and the end have got through.
+ * The ends that Debezium has announced, each with the number of changes that it sent to each topic, and how many of those have
+ * come. They show when one partition has stalled, while the others and the end have got through.
  *
- * <p>The changes may also never come, if something filters them out on the way. Only a later transaction in each partition tells
- * that from a stall. So the wait is bounded, and after one in vain there is no other for a while.
+ * <p>A stall has no bound, so time alone ends no wait. The topics must show that the changes will not come: by a later transaction
+ * in each partition, or by records that Kafka has removed.
  */
 final class AnnouncedEnds {
     /** Twice as long as a producer waits for a broker before it tries another. */
     static final Duration PATIENCE = Duration.ofMinutes(1);
 
-    static final Duration DISTRUST = Duration.ofHours(1);
-    static final int MOST_KEPT = 1 << 15;
+    /** How far the times of records in different partitions may be from the order in which they were sent. */
+    static final Duration SKEW = Duration.ofSeconds(1);
 
-    private static final Logger LOG = LoggerFactory.getLogger(AnnouncedEnds.class);
+    static final int MOST_KEPT = 1 << 15;
+    static final int MOST_COUNTED = 2 * MOST_KEPT;
 
     /** What has come of a transaction: its changes by topic, and when the last was sent. */
-    record Arrived(Map<String, Long> changes, long lastMillis) {
+    private record Arrived(Map<String, Long> changes, long lastMillis) {
         Arrived and(Arrived other) {
             var both = new HashMap<>(changes);
             other.changes.forEach((topic, count) -> both.merge(topic, count, Long::sum));
-            return new Arrived(both, Math.max(lastMillis, other.lastMillis));
+            return new Arrived(Map.copyOf(both), Math.max(lastMillis, other.lastMillis));
         }
     }
 
-    /** Ends are numbered in the order in which they were sent. */
-    private record End(long number, Map<String, Long> changes, long millis) {
-        End uncounted() {
-            return new End(number, Map.of(), millis);
-        }
-    }
+    /** Ends are numbered in the order in which they were sent. No change was sent before {@code sinceMillis}. */
+    private record End(long number, Map<String, Long> changes, long sinceMillis, long millis) {}
 
     private final SequencedMap<String, End> ends = new LinkedHashMap<>();
+    /** Also of those that have landed, as a connector that restarts may send a part of one again. */
+    private final Map<String, Arrived> arrived = new HashMap<>();
+    /** By connector, when it last announced anything. */
+    private final Map<String, Long> lastBoundaryMillis = new HashMap<>();
+
+    private final Map<String, Long> lastEndMillis = new HashMap<>();
+    /** By topic, a time after which nothing was sent that Kafka has removed. */
+    private final Map<String, Long> removedUpToMillis = new HashMap<>();
+
+    /** Counted transactions that have not landed, and of which it has been forgotten where they lie. */
+    private final Set<String> displaced = new HashSet<>();
+
+    private final Stall stall = new Stall();
+
     private Set<String> connectors = Set.of();
-    private Set<String> awaited = Set.of();
     /** A transaction that was sent by then may have an end that is not among these. */
     private long forgottenUpToMillis;
+    /** One that had begun by then may have changes that are no longer counted. */
+    private long uncountedUpToMillis = Long.MIN_VALUE;
 
-    private long distrustedUntilMillis;
     private long added;
+    private Set<String> awaited = Set.of();
+    private Optional<String> overdue = Optional.empty();
 
     /** Those whose ends are being read. */
     void follow(Set<String> readable) {
         connectors = readable;
     }
 
+    void begin(String connector, long millis) {
+        lastBoundaryMillis.put(connector, millis);
+    }
+
     /** {@code changes} has only the source's own topics. The connector of PostgreSQL adds a place in the log to the id. */
     void add(String connector, String id, Map<String, Long> changes, long millis) {
         String name = connector + " " + (id.matches("\\d+:\\d+") ? id.substring(0, id.indexOf(':')) : id);
+        long since = lastBoundaryMillis.getOrDefault(connector, forgottenUpToMillis);
         // One that is sent again after a restart is no later for that.
-        ends.putLast(name, new End(ends.containsKey(name) ? numberOf(name) : ++added, changes, millis));
+        End earliest = ends.containsKey(name) ? ends.get(name) : new End(++added, changes, since, millis);
+        ends.putLast(name, new End(earliest.number, changes, earliest.sinceMillis, earliest.millis));
+        lastBoundaryMillis.put(connector, millis);
+        lastEndMillis.merge(connector, earliest.millis, Math::max);
         if (ends.size() > MOST_KEPT) {
-            forgetUpTo(ends.pollFirstEntry().getValue().millis);
+            evictEnd();
+        }
+    }
+
+    void count(String transaction, String topic, long sentMillis) {
+        arrived.merge(transaction, new Arrived(Map.of(topic, 1L), sentMillis), Arrived::and);
+        if (arrived.size() > MOST_COUNTED) {
+            evictCounts();
+        }
+    }
+
+    /** The transaction at which a partition has stalled is never forgotten. */
+    private void evictEnd() {
+        Map.Entry<String, End> eldest = ends.pollFirstEntry();
+        if (stall.isOf(eldest.getKey())) {
+            stall.overflow();
+            ends.putLast(eldest.getKey(), eldest.getValue());
+            eldest = ends.pollFirstEntry();
+        }
+        forgetUpTo(eldest.getValue().millis);
+    }
+
+    /** By age, as in a backlog a quiet partition's newest changes are read before a busy one's oldest. */
+    private void evictCounts() {
+        List<String> oldest = arrived.entrySet().stream()
+                .sorted(Comparator.comparingLong(counted -> counted.getValue().lastMillis))
+                .limit(MOST_COUNTED / 4)
+                .map(Map.Entry::getKey)
+                .toList();
+        for (String transaction : oldest) {
+            if (stall.isOf(transaction)) {
+                stall.overflow();
+            } else {
+                uncountedUpToMillis = Math.max(uncountedUpToMillis, arrived.remove(transaction).lastMillis);
+                displaced.remove(transaction);
+            }
         }
     }
 
@@ -71,15 +130,27 @@ final class AnnouncedEnds {
         forgottenUpToMillis = Math.max(forgottenUpToMillis, millis);
     }
 
-    /** For one of which some changes have come that will not be counted. */
-    void forgetCountsOf(String transaction) {
-        ends.computeIfPresent(transaction, (_, end) -> end.uncounted());
+    /** Retention or compaction has removed records of the topic that were sent by then. */
+    void noteRemoval(String topic, long upToMillis) {
+        removedUpToMillis.merge(topic, upToMillis, Math::max);
     }
 
-    /** False if there are none yet. */
-    boolean forgetCounts() {
-        ends.replaceAll((_, end) -> end.uncounted());
-        return !ends.isEmpty();
+    /** Says that it has been forgotten where some changes of the transaction lie, so that they cannot be left out of a cut. */
+    void displace(String transaction) {
+        stall.overflow();
+        if (arrived.containsKey(transaction)) {
+            displaced.add(transaction);
+        }
+    }
+
+    Stall stall() {
+        return stall;
+    }
+
+    /** Says that a cut has been made. */
+    void drain() {
+        stall.drain();
+        displaced.clear();
     }
 
     /** Its place among those that have ended, from 1 on, or 0 if its end is not known. */
@@ -92,34 +163,85 @@ final class AnnouncedEnds {
      *
      * @param reached by topic, the {@linkplain #numberOf number} of a transaction that all its partitions have come to
      */
-    Set<String> incomplete(Map<String, Arrived> transactions, Map<String, Long> reached, long nowMillis) {
-        Set<String> lacking = transactions.keySet().stream()
-                .filter(name ->
-                        nowMillis >= distrustedUntilMillis && lacksAnything(name, transactions.get(name), reached))
-                .collect(Collectors.toCollection(HashSet::new));
-        Set<String> overdue = lacking.stream()
-                .filter(name -> nowMillis - transactions.get(name).lastMillis > PATIENCE.toMillis())
+    Set<String> incomplete(Collection<String> transactions, Map<String, Long> reached, long nowMillis) {
+        Set<String> counted = Stream.concat(transactions.stream(), displaced.stream())
+                .filter(arrived::containsKey)
                 .collect(Collectors.toSet());
-        lacking.removeAll(overdue);
-        overdue.stream().filter(awaited::contains).findAny().ifPresent(name -> {
-            LOG.warn(
-                    "Debezium's transaction {} still lacks its end or some changes; taking them to be filtered out",
-                    name);
-            distrustedUntilMillis = nowMillis + DISTRUST.toMillis();
-            lacking.clear();
-        });
-        awaited = Set.copyOf(lacking);
+        if (counted.stream().anyMatch(this::isForgotten)) {
+            stall.overflow();
+        }
+        awaited = counted.stream()
+                .filter(name -> !isForgotten(name) && lacksAnything(name, reached, nowMillis))
+                .collect(Collectors.toSet());
+        stall.update(
+                awaited.stream().collect(Collectors.toMap(name -> name, name -> arrived.get(name).lastMillis)),
+                awaited.stream().anyMatch(displaced::contains),
+                nowMillis);
+        overdue = stall.oldest()
+                .filter(name -> stall.hasLasted(nowMillis) && isOverdue(name, nowMillis))
+                .map(name -> "Debezium's transaction %s lacks %s"
+                        .formatted(
+                                name,
+                                ends.containsKey(name)
+                                        ? "changes in " + String.join(", ", topicsOwing(name))
+                                        : "its end"));
         return awaited;
     }
 
-    private boolean lacksAnything(String transaction, Arrived arrived, Map<String, Long> reached) {
-        End end = ends.get(transaction);
-        if (end == null) {
-            return arrived.lastMillis > forgottenUpToMillis
-                    && connectors.stream().anyMatch(connector -> transaction.startsWith(connector + " "));
+    /** For each topic that owes changes, a time before which none of them was sent. */
+    Map<String, Long> owedSince(long nowMillis) {
+        var since = new HashMap<String, Long>();
+        for (String name : awaited) {
+            // A long wait is worth a look further back, in case the times are those of brokers that disagree.
+            Duration margin = isOverdue(name, nowMillis) ? PATIENCE : SKEW;
+            topicsOwing(name)
+                    .forEach(topic ->
+                            since.merge(topic, Math.max(0, ends.get(name).sinceMillis - margin.toMillis()), Math::min));
         }
-        return end.changes.entrySet().stream()
-                .filter(sent -> reached.getOrDefault(sent.getKey(), 0L) <= end.number)
-                .anyMatch(sent -> arrived.changes.getOrDefault(sent.getKey(), 0L) < sent.getValue());
+        return since;
+    }
+
+    /** Names a transaction that has been awaited for longer than a producer usually stalls, and what it lacks. */
+    Optional<String> overdue() {
+        return overdue;
+    }
+
+    private boolean isForgotten(String transaction) {
+        End end = ends.get(transaction);
+        return !stall.isOf(transaction)
+                && (end == null
+                        ? arrived.get(transaction).lastMillis <= forgottenUpToMillis
+                        : end.sinceMillis <= uncountedUpToMillis);
+    }
+
+    private boolean lacksAnything(String transaction, Map<String, Long> reached, long nowMillis) {
+        End end = ends.get(transaction);
+        long lastMillis = arrived.get(transaction).lastMillis;
+        if (end == null) {
+            // Ends come in order, so one that was sent well after its last change has overtaken its own.
+            return connectors.stream()
+                    .filter(connector -> transaction.startsWith(connector + " "))
+                    .anyMatch(connector -> lastEndMillis.getOrDefault(connector, 0L) <= lastMillis + SKEW.toMillis());
+        }
+        return topicsOwing(transaction).stream()
+                .filter(topic -> reached.getOrDefault(topic, 0L) <= end.number)
+                .anyMatch(topic -> !isOverdue(transaction, nowMillis)
+                        || end.sinceMillis > removedUpToMillis.getOrDefault(topic, Long.MIN_VALUE));
+    }
+
+    private List<String> topicsOwing(String transaction) {
+        if (!ends.containsKey(transaction)) {
+            return List.of();
+        }
+        Map<String, Long> come = arrived.get(transaction).changes;
+        return ends.get(transaction).changes.entrySet().stream()
+                .filter(sent -> come.getOrDefault(sent.getKey(), 0L) < sent.getValue())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    private boolean isOverdue(String transaction, long nowMillis) {
+        return nowMillis - arrived.get(transaction).lastMillis > PATIENCE.toMillis();
     }
 }

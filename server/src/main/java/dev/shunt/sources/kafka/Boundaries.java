@@ -80,6 +80,10 @@ final class Boundaries {
                 .filter(place -> place.next <= end && place.next >= end - MOST_READ);
         long from = known.map(Place::next).orElseGet(() -> Math.max(admin.beginningOf(partition), end - MOST_READ));
         var last = new AtomicReference<>(known.flatMap(Place::last));
+        if (known.isEmpty() && from == end && from > 0) {
+            // All that it had has expired.
+            ends.forgetUpTo(System.currentTimeMillis());
+        }
         try {
             fetcher.fetchAll(
                     Map.of(partition, from),
@@ -100,6 +104,8 @@ final class Boundaries {
                                         boundary.path("id").asText(),
                                         changesIn(boundary, connector, topics),
                                         record.timestamp());
+                            } else if (boundary.path("status").asText().equals("BEGIN")) {
+                                ends.begin(connector, record.timestamp());
                             }
                         }
                     }));

@@ -11,8 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Follows the transactions of Debezium's database through the log. Their records name them, but none says that it is the
@@ -26,8 +30,12 @@ final class DatabaseTransactions {
     /** In a backlog, one that so many have followed in its partition has long ended. */
     private static final int MOST_RUNS = 1 << 17;
 
-    private record Run(String transaction, long from, long to, long changes, long lastMillis) {}
+    private record Run(String transaction, long from, long to) {}
 
+    /** {@code isCounted} if its transaction is to wait for an end, and for what that counts. */
+    private record Change(String transaction, boolean isCounted) {}
+
+    private final boolean isFiltered;
     private final Map<String, Documents> documents = new HashMap<>();
     private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
     private final Set<String> announcers = new HashSet<>();
@@ -35,9 +43,13 @@ final class DatabaseTransactions {
     /** By partition, the {@linkplain AnnouncedEnds#numberOf number} of the latest transaction in it that has ended. */
     private final Map<TopicPartition, Long> reached = new HashMap<>();
 
-    private boolean beginsUnevenly;
     private Set<String> incomplete = Set.of();
     private Set<String> begun = Set.of();
+
+    /** @param isFiltered whether changes may be dropped on their way to the topics, so that counts say nothing */
+    DatabaseTransactions(boolean isFiltered) {
+        this.isFiltered = isFiltered;
+    }
 
     /** The connectors whose records show that they announce where transactions begin and end. */
     Set<String> announcers() {
@@ -53,28 +65,17 @@ final class DatabaseTransactions {
         return ends;
     }
 
-    /** Some topics are read from their beginning and others are not, so of earlier transactions only a part will come. */
-    void beginUnevenly() {
-        beginsUnevenly = true;
-    }
-
     /** Compares what has been added with the ends. It is for a moment at which all partitions have been read equally far. */
     void countChanges(Set<TopicPartition> partitions, long nowMillis) {
-        if (beginsUnevenly && ends.forgetCounts()) {
-            beginsUnevenly = false;
-        }
-        var arrived = new HashMap<String, AnnouncedEnds.Arrived>();
+        var unlanded = new HashSet<String>();
         if (!announcers.isEmpty()) {
-            runs.forEach((partition, own) -> own.forEach(run -> arrived.merge(
-                    run.transaction,
-                    new AnnouncedEnds.Arrived(Map.of(partition.topic(), run.changes), run.lastMillis),
-                    AnnouncedEnds.Arrived::and)));
-            runs.forEach((partition, own) -> noteOrder(partition, own, arrived.keySet()));
+            runs.values().forEach(own -> own.forEach(run -> unlanded.add(run.transaction)));
+            runs.forEach((partition, own) -> noteOrder(partition, own, unlanded));
         }
         // One that is known to go on may take as long as it likes.
-        arrived.keySet().removeIf(this::isBegun);
+        unlanded.removeIf(this::isBegun);
         incomplete = ends.incomplete(
-                arrived,
+                unlanded,
                 partitions.stream()
                         .collect(Collectors.toMap(
                                 TopicPartition::topic, partition -> reached.getOrDefault(partition, 0L), Math::min)),
@@ -97,6 +98,10 @@ final class DatabaseTransactions {
 
     /** Empty for the rows of a snapshot, and for whatever is not a change that names its transaction. */
     Optional<String> transactionOf(String topic, byte[] value) {
+        return changeOf(topic, value).map(Change::transaction);
+    }
+
+    private Optional<Change> changeOf(String topic, byte[] value) {
         if (value == null || !new String(value, StandardCharsets.ISO_8859_1).contains("\"source\"")) {
             return Optional.empty();
         }
@@ -107,7 +112,8 @@ final class DatabaseTransactions {
                     .payload();
             JsonNode source = change.path("source");
             // That of SQL Server announces an end only when the next transaction begins.
-            if (change.hasNonNull("transaction") && !source.has("commit_lsn")) {
+            boolean isAnnounced = change.hasNonNull("transaction") && !source.has("commit_lsn");
+            if (isAnnounced) {
                 announcers.add(source.path("name").asText());
             }
             return NAMING_FIELDS.stream()
@@ -115,23 +121,54 @@ final class DatabaseTransactions {
                             && !change.path("op").asText().equals("r"))
                     .findFirst()
                     .map(field -> source.path("name").asText() + " "
-                            + source.get(field).asText());
+                            + source.get(field).asText())
+                    .map(transaction -> new Change(transaction, isAnnounced && !isFiltered));
         } catch (Unreadable _) {
             return Optional.empty();
         }
     }
 
-    void add(TopicPartition partition, long offset, String transaction) {
-        add(partition, offset, transaction, 0);
+    /** Takes in the records of a batch from this offset on. */
+    void add(TopicPartition partition, RecordBatch batch, long from) {
+        forEachChange(partition.topic(), batch, from, Long.MAX_VALUE, (record, change) -> {
+            add(partition, record.offset(), change.transaction);
+            count(partition.topic(), record, change);
+        });
     }
 
-    void add(TopicPartition partition, long offset, String transaction, long sentMillis) {
+    /** Counts the records between these offsets, which have landed already. */
+    void countLanded(String topic, RecordBatch batch, long from, long to) {
+        forEachChange(topic, batch, from, to, (record, change) -> count(topic, record, change));
+    }
+
+    /** Compaction leaves offsets without a record, in a batch or between it and the offset that was {@code expected}. */
+    void noteCompaction(String topic, RecordBatch batch, long expected) {
+        Integer records = batch.countOrNull();
+        if (batch.baseOffset() > expected || (records != null && records < batch.nextOffset() - batch.baseOffset())) {
+            ends.noteRemoval(topic, batch.maxTimestamp());
+        }
+    }
+
+    private void forEachChange(String topic, RecordBatch batch, long from, long to, BiConsumer<Record, Change> action) {
+        for (Record record : batch) {
+            if (!batch.isControlBatch() && record.offset() >= from && record.offset() < to && record.hasValue()) {
+                changeOf(topic, Utils.toArray(record.value())).ifPresent(change -> action.accept(record, change));
+            }
+        }
+    }
+
+    private void count(String topic, Record record, Change change) {
+        if (change.isCounted) {
+            ends.count(change.transaction, topic, record.timestamp());
+        }
+    }
+
+    void add(TopicPartition partition, long offset, String transaction) {
         Deque<Run> own = runs.computeIfAbsent(partition, _ -> new ArrayDeque<>());
         boolean goesOn = !own.isEmpty() && own.getLast().transaction.equals(transaction);
-        Run before = goesOn ? own.removeLast() : new Run(transaction, offset, offset, 0, 0);
-        own.add(new Run(transaction, before.from, offset + 1, before.changes + 1, sentMillis));
+        own.add(new Run(transaction, goesOn ? own.removeLast().from : offset, offset + 1));
         if (own.size() > Math.max(MOST_RUNS / runs.size(), MOST_RUNS >> 7)) {
-            ends.forgetCountsOf(own.removeFirst().transaction);
+            ends.displace(own.removeFirst().transaction);
         }
     }
 
@@ -169,6 +206,12 @@ final class DatabaseTransactions {
                 first.put(partition, own.getFirst().from);
             }
         });
+        // What has been displaced lands with any cut. Until something has settled, its other changes would not.
+        if (ends.stall().holdsEverything() || (ends.stall().isOverflowing() && settled.isEmpty())) {
+            runs.keySet().forEach(partition -> first.put(partition, 0L));
+        } else {
+            ends.drain();
+        }
         return first;
     }
 

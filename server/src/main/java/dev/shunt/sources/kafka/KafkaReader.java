@@ -63,16 +63,14 @@ public final class KafkaReader {
         this.consumer = consumer;
         this.sink = sink;
         this.fetcher = fetcher;
-        debezium = Optional.of(new DatabaseTransactions()).filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
+        debezium = Optional.of(new DatabaseTransactions(spec.filtered().orElse(false)))
+                .filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
         watch = new TransactionWatch(fetcher, debezium);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
                 .tables()
                 .forEach((table, topic) -> topics.put(topic, open(spec, sink.target(table), topic)));
-        if (topics.values().stream().map(TopicProgress::isUnread).distinct().count() > 1) {
-            debezium.ifPresent(DatabaseTransactions::beginUnevenly);
-        }
     }
 
     /** Ends only by throwing. */
@@ -167,13 +165,25 @@ public final class KafkaReader {
             assignPartitions();
             Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
             sink.noteEnd(now, () -> lag(committed, ends) == 0);
-            sink.report(state(), assigned.size() + " partitions", Optional.of(lag(committed, ends)));
+            report(state(), assigned.size() + " partitions", lag(committed, ends));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
                 poll();
             }
             commit();
         }
+    }
+
+    /** The run goes on though the source is stopped, as it then notices at once if the stall ends. */
+    private void report(State state, String detail, long lag) {
+        debezium.flatMap(transactions -> transactions.ends().overdue())
+                .ifPresentOrElse(
+                        lack -> sink.report(
+                                State.STOPPED,
+                                lack + ", and waits for its connector; if changes are dropped on their way to the"
+                                        + " topics, set filtered = true for the source",
+                                Optional.of(lag)),
+                        () -> sink.report(state, detail, Optional.of(lag)));
     }
 
     /** A table holds only a part of its topic until that has once been read to its end. */
@@ -186,7 +196,7 @@ public final class KafkaReader {
     private void replay() {
         Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
         for (long left = lag(offsets(), ends); left > 0 || readingCut; left = lag(offsets(), ends)) {
-            sink.report(State.COPYING, "reading the topics again", Optional.of(left));
+            report(State.COPYING, "reading the topics again", left);
             if (scout.filter(ahead -> !ahead.isBusy()).isPresent() && !readingCut) {
                 // It may wait for a partition that is new.
                 assignPartitions();
@@ -268,7 +278,11 @@ public final class KafkaReader {
     }
 
     private void startScout() {
-        scout = Optional.of(new Scout(admin, fetcher, debezium));
+        long begunAtMillis = topics.values().stream()
+                .mapToLong(topic -> topic.offsets().begunAtMillis())
+                .max()
+                .orElseThrow();
+        scout = Optional.of(new Scout(admin, fetcher, debezium, begunAtMillis));
     }
 
     private void pollToCut(Scout ahead) {

@@ -1,6 +1,5 @@
 package dev.shunt.sources.kafka;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,17 +30,20 @@ final class Scout {
     private final ProducerTransactions producers = new ProducerTransactions();
     private final Optional<DatabaseTransactions> database;
     private final Boundaries boundaries;
+    private final Optional<LookBack> lookBack;
     private final CutQueue cuts = new CutQueue();
     private final Map<TopicPartition, Long> next = new HashMap<>();
     private final Deque<Ends> earlier = new ArrayDeque<>();
     private Optional<Round> round = Optional.empty();
     private boolean busy;
 
-    Scout(TopicAdmin admin, BatchFetcher fetcher, Optional<DatabaseTransactions> database) {
+    /** {@code begunAtMillis} is as for {@link LookBack}. */
+    Scout(TopicAdmin admin, BatchFetcher fetcher, Optional<DatabaseTransactions> database, long begunAtMillis) {
         this.admin = admin;
         this.fetcher = fetcher;
         this.database = database;
         boundaries = new Boundaries(admin, fetcher, SETTLE);
+        lookBack = database.map(transactions -> new LookBack(admin, fetcher, transactions, begunAtMillis));
     }
 
     /** Whether the last step has read something, and has more to read. */
@@ -56,6 +58,7 @@ final class Scout {
      */
     Map<TopicPartition, OffsetSet> step(Map<TopicPartition, Long> unread) {
         unread.forEach(next::putIfAbsent);
+        lookBack.ifPresent(back -> unread.forEach(back::beginAt));
         busy = false;
         round = round.or(this::beginRound);
         if (round.isEmpty()) {
@@ -127,6 +130,10 @@ final class Scout {
 
     private void add(TopicPartition partition, RecordBatch batch, long end) {
         long from = Math.max(next.get(partition), batch.baseOffset());
+        if (next.get(partition) < end) {
+            database.ifPresent(
+                    transactions -> transactions.noteCompaction(partition.topic(), batch, next.get(partition)));
+        }
         if (from >= end) {
             next.merge(partition, end, Math::max);
             return;
@@ -141,22 +148,11 @@ final class Scout {
         } else if (batch.isTransactional()) {
             producers.addRecords(partition, batch.producerId(), batch.producerEpoch(), from, batch.nextOffset());
         }
-        database.ifPresent(transactions -> batch.forEach(record -> {
-            if (record.offset() >= from && record.hasValue()) {
-                transactions
-                        .transactionOf(partition.topic(), bytesOf(record.value()))
-                        .ifPresent(transaction -> transactions.add(
-                                partition,
-                                record.offset(),
-                                transaction,
-                                Math.min(record.timestamp(), System.currentTimeMillis())));
-            }
-        }));
+        database.ifPresent(transactions -> transactions.add(partition, batch, from));
     }
 
     private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {
-        database.ifPresent(
-                transactions -> transactions.countChanges(current.ends.keySet(), System.currentTimeMillis()));
+        database.ifPresent(transactions -> countChanges(transactions, current.ends.keySet()));
         Map<TopicPartition, Long> limits = database.map(
                         transactions -> transactions.firstUnfinished(current.settled, unfinished))
                 .orElse(Map.of());
@@ -168,13 +164,14 @@ final class Scout {
         return cut;
     }
 
-    private static Set<String> topicsOf(Map<TopicPartition, Long> offsets) {
-        return offsets.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
+    private void countChanges(DatabaseTransactions transactions, Set<TopicPartition> partitions) {
+        long now = System.currentTimeMillis();
+        transactions.countChanges(partitions, now);
+        // What this finds is taken into account by the next cut.
+        transactions.ends().owedSince(now).forEach(lookBack.orElseThrow()::reach);
     }
 
-    private static byte[] bytesOf(ByteBuffer buffer) {
-        var bytes = new byte[buffer.remaining()];
-        buffer.get(bytes);
-        return bytes;
+    private static Set<String> topicsOf(Map<TopicPartition, Long> offsets) {
+        return offsets.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
     }
 }

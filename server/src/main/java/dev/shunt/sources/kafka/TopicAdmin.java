@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -40,6 +41,9 @@ final class TopicAdmin implements AutoCloseable {
      * @param tombstoneLife how long a tombstone surely stays, if compaction removes them
      */
     record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife) {}
+
+    /** A record's offset and time. */
+    record Sent(long offset, long millis) {}
 
     private final Admin admin;
 
@@ -113,13 +117,27 @@ final class TopicAdmin implements AutoCloseable {
         return offsetsOf(List.of(partition), OffsetSpec.earliest()).get(partition);
     }
 
+    /** The first record from that time on, for the partitions that have one. */
+    Map<TopicPartition, Sent> firstSince(Collection<TopicPartition> partitions, long millis) {
+        return list(partitions, OffsetSpec.forTimestamp(millis)).entrySet().stream()
+                .filter(first -> first.getValue().offset() >= 0)
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        first -> new Sent(
+                                first.getValue().offset(), first.getValue().timestamp())));
+    }
+
     private Map<TopicPartition, Long> offsetsOf(Collection<TopicPartition> partitions, OffsetSpec which) {
+        return list(partitions, which).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> list(Collection<TopicPartition> partitions, OffsetSpec which) {
         var options = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(PATIENCE_MILLIS);
         Map<TopicPartition, OffsetSpec> wanted =
                 partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> which));
-        return await(admin.listOffsets(wanted, options).all(), topicsOf(partitions)).entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, end -> end.getValue().offset()));
+        return await(admin.listOffsets(wanted, options).all(), topicsOf(partitions));
     }
 
     private static String topicsOf(Collection<TopicPartition> partitions) {

@@ -8,8 +8,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which records must wait, for the transactions that they belong to. */
@@ -17,12 +24,16 @@ class CutsTest {
     private static final TopicPartition LEFT = new TopicPartition("t", 0);
     private static final TopicPartition RIGHT = new TopicPartition("t", 1);
     private static final long NOW = 1_000_000_000;
+    private static final long LATE = NOW + AnnouncedEnds.PATIENCE.toMillis() + 1;
+    private static final long HOUR = 3_600_000;
     private static final long PRODUCER = 7;
+    private static final String ANNOUNCED =
+            "{\"op\":\"c\",\"source\":{\"name\":\"shop\",\"txId\":1},\"transaction\":{}}";
     private static final short EPOCH = 3;
     private static final short NEXT_EPOCH = 4;
 
     private final ProducerTransactions kafka = new ProducerTransactions();
-    private final DatabaseTransactions debezium = new DatabaseTransactions();
+    private final DatabaseTransactions debezium = new DatabaseTransactions(false);
 
     @Test
     void oneThatEndedAfterTheMomentWaitsAsItsOtherRecordsMayBeUnread() {
@@ -102,50 +113,147 @@ class CutsTest {
     @Test
     void oneThatDebeziumAnnouncesWaitsForItsEndAndForAPartitionThatHasStalled() {
         announce();
-        debezium.add(LEFT, 0, "shop 7", NOW);
-        debezium.add(LEFT, 1, "shop 8", NOW);
+        send(LEFT, 0, "shop 7", NOW);
+        send(LEFT, 1, "shop 8", NOW);
         assertThat(heldAt(NOW + 5_000)).isEqualTo(Map.of(LEFT, 0L));
 
         debezium.ends().add("shop", "7:600", Map.of("t", 2L), NOW);
         debezium.ends().add("shop", "8:900", Map.of("t", 1L), NOW);
         assertThat(heldAt(NOW + 50_000)).isEqualTo(Map.of(LEFT, 0L));
 
-        debezium.add(RIGHT, 0, "shop 7", NOW);
+        send(RIGHT, 0, "shop 7", NOW);
         assertThat(heldAt(NOW + 51_000)).isEmpty();
     }
 
-    /** The other change is on its way to the right partition. Had no table been added, the transaction would wait for it. */
     @Test
-    @ExpectedToFail(
-            value = "Debezium's transactions: one lands in parts if a partition stalls just as a table is added",
-            withExceptions = AssertionError.class)
-    void soDoesOneWhosePartitionStallsAsATableIsAdded() {
-        debezium.beginUnevenly();
+    void noStallIsSoLongThatAPartLands() {
         announce();
-        debezium.add(LEFT, 0, "shop 7", NOW);
-        debezium.ends().add("shop", "7:600", Map.of("t", 2L), NOW);
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isTrue();
+        assertThat(debezium.ends().overdue()).isEmpty();
+        assertThat(heldAt(LATE)).isEqualTo(Map.of(LEFT, 0L));
+        assertThat(heldAt(NOW + HOUR)).isEqualTo(Map.of(LEFT, 0L));
+        assertThat(debezium.ends().overdue()).contains("Debezium's transaction shop 0 lacks changes in t");
 
-        assertThat(heldAt(NOW + 5_000)).isEqualTo(Map.of(LEFT, 0L));
+        send(RIGHT, 0, "shop 0", NOW);
+        assertThat(heldAt(NOW + HOUR)).isEmpty();
+        assertThat(debezium.ends().overdue()).isEmpty();
     }
 
     @Test
-    void changesThatNeverComeHoldUpASourceOnceAnHour() {
-        long late = NOW + AnnouncedEnds.PATIENCE.toMillis() + 1;
-        long trusted = late + AnnouncedEnds.DISTRUST.toMillis();
+    void norIsOneThatBeganBeforeTheSourceDid() {
         announce();
-        assertThat(holdsOneOfTwoChanges(0, NOW - AnnouncedEnds.PATIENCE.toMillis() - 1, NOW))
-                .as("in a backlog")
-                .isFalse();
-        assertThat(holdsOneOfTwoChanges(1, NOW, NOW)).isTrue();
-        assertThat(heldAt(late)).isEmpty();
-        assertThat(holdsOneOfTwoChanges(2, late, late)).isFalse();
-        assertThat(holdsOneOfTwoChanges(3, trusted, trusted)).isTrue();
+
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW + HOUR)).isTrue();
+        assertThat(debezium.ends().overdue())
+                .as("its changes may be on their way")
+                .isEmpty();
+    }
+
+    @Test
+    void norIsOneOfTheTopicOfTransactions() {
+        announce();
+        send(LEFT, 0, "shop 7", NOW);
+        assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
+        assertThat(heldAt(NOW + HOUR)).isEqualTo(Map.of(LEFT, 0L));
+        assertThat(debezium.ends().overdue()).contains("Debezium's transaction shop 7 lacks its end");
+
+        debezium.ends().add("shop", "8:1", Map.of(), NOW + HOUR);
+        assertThat(heldAt(NOW + HOUR)).as("a later end has overtaken its own").isEmpty();
+    }
+
+    @Test
+    void changesThatKafkaMayHaveRemovedAreAwaitedForAMinute() {
+        announce();
+        debezium.ends().begin("shop", NOW);
+        debezium.noteCompaction("t", batchAt(5, ANNOUNCED), 4);
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isTrue();
+        assertThat(heldAt(LATE)).isEmpty();
+
+        debezium.ends().begin("shop", LATE);
+        assertThat(holdsOneOfTwoChanges(1, LATE, LATE + HOUR))
+                .as("it began after the removal")
+                .isTrue();
+    }
+
+    @Test
+    void aPartThatIsSentAgainDoesNotWaitForTheRestThatHasLanded() {
+        announce();
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isTrue();
+        send(RIGHT, 0, "shop 0", NOW);
+        assertThat(heldAt(NOW)).isEmpty();
+
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isFalse();
+    }
+
+    @Test
+    void aConnectorThatNoLongerAnnouncesEndsIsNotAwaited() {
+        announce();
+        debezium.add(LEFT, batchAt(0, ANNOUNCED.replace("{}", "null")), 0);
+
+        assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 3 * AnnouncedEnds.MOST_COUNTED})
+    void nothingLandsOfMoreTransactionsThanMemoryHoldsUntilTheirPartitionHasCaughtUp(int piledUp) {
+        announce();
+        IntStream.range(2, 128).forEach(number -> debezium.add(new TopicPartition("idle", number), 0, "other 1"));
+        debezium.firstUnfinished(settledAt(1), Map.of());
+        assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isTrue();
+        for (int id = 1; id <= piledUp; id++) {
+            send(LEFT, id, "shop " + id, NOW + id);
+            debezium.ends().add("shop", id + ":1", Map.of("t", id == piledUp ? 2L : 1L), NOW + id);
+        }
+        assertThat(heldAfter(piledUp)).containsEntry(LEFT, 0L);
+
+        send(RIGHT, 0, "shop 0", NOW);
+        assertThat(heldAfter(piledUp)).containsEntry(LEFT, 0L);
+        send(RIGHT, 1, "shop " + piledUp, NOW + piledUp);
+        assertThat(heldAfter(piledUp)).isEmpty();
+    }
+
+    @Test
+    void aStallIsFoundAtTheNearEndOfALongBacklog() {
+        announce();
+        send(RIGHT, 0, "shop 0", NOW);
+        for (int id = 1; id <= 2 * AnnouncedEnds.MOST_COUNTED; id++) {
+            send(LEFT, id, "shop " + id, NOW - HOUR + id);
+        }
+        debezium.ends().begin("shop", NOW);
+        debezium.ends().add("shop", "0:1", Map.of("t", 2L), NOW);
+
+        assertThat(heldAfter(2 * AnnouncedEnds.MOST_COUNTED)).containsEntry(RIGHT, 0L);
+    }
+
+    @Test
+    void theOldestOfALongBacklogDoNotLandBeforeTheirChangesInAQuietPartition() {
+        debezium.add(RIGHT, 0, "shop 0");
+        IntStream.range(0, 100_000).forEach(id -> debezium.add(LEFT, id, "shop " + id));
+
+        assertThat(debezium.firstUnfinished(Map.of(), Map.of())).isEqualTo(Map.of(LEFT, 0L, RIGHT, 0L));
+        assertThat(debezium.firstUnfinished(Map.of(LEFT, 100_000L, RIGHT, 1L), Map.of()))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Debezium's transactions: a stall is missed if a source starts over 32,768 transactions behind it",
+            withExceptions = AssertionError.class)
+    void aStallIsFoundAtTheFarEndOfALongBacklog() {
+        announce();
+        send(LEFT, 0, "shop 0", NOW);
+        debezium.ends().add("shop", "0:1", Map.of("t", 2L), NOW);
+        for (int id = 1; id <= AnnouncedEnds.MOST_KEPT; id++) {
+            debezium.ends().add("shop", id + ":1", Map.of(), NOW + id);
+        }
+
+        assertThat(heldAt(LATE)).isEqualTo(Map.of(LEFT, 0L));
     }
 
     @Test
     void anEndThatHasBeenForgottenIsNotAwaited() {
         announce();
-        debezium.add(LEFT, 0, "shop 0", NOW);
+        send(LEFT, 0, "shop 0", NOW);
         for (int id = 0; id <= AnnouncedEnds.MOST_KEPT; id++) {
             debezium.ends().add("shop", id + ":1", Map.of(), NOW);
         }
@@ -156,20 +264,20 @@ class CutsTest {
     @Test
     void changesThatALaterTransactionHasOvertakenInEveryPartitionAreNotAwaited() {
         announce();
-        debezium.add(LEFT, 0, "shop 7", NOW);
+        send(LEFT, 0, "shop 7", NOW);
         debezium.ends().add("shop", "7:1", Map.of("t", 2L), NOW);
-        debezium.add(LEFT, 1, "shop 8", NOW);
+        send(LEFT, 1, "shop 8", NOW);
         debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
         assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
 
-        debezium.add(RIGHT, 0, "shop 9", NOW);
+        send(RIGHT, 0, "shop 9", NOW);
         debezium.ends().add("shop", "9:1", Map.of("t", 1L), NOW);
         assertThat(heldAt(NOW)).isEmpty();
     }
 
     @Test
     @ExpectedToFail(
-            value = "A source waits a minute for a change that was filtered out, if one partition of its topic is idle",
+            value = "A source that is not declared filtered waits for a change that was, while a partition is idle",
             withExceptions = AssertionError.class)
     void aTransactionWithAChangeThatWasFilteredOutLandsWithinTenSeconds() {
         announce();
@@ -180,11 +288,11 @@ class CutsTest {
     @Test
     void anEarlierTransactionInAPartitionSaysNothingOfALaterOne() {
         announce();
-        debezium.add(RIGHT, 0, "shop 6", NOW);
+        send(RIGHT, 0, "shop 6", NOW);
         debezium.ends().add("shop", "6:1", Map.of("t", 1L), NOW);
-        debezium.add(LEFT, 0, "shop 7", NOW);
+        send(LEFT, 0, "shop 7", NOW);
         debezium.ends().add("shop", "7:1", Map.of("t", 2L), NOW);
-        debezium.add(LEFT, 1, "shop 8", NOW);
+        send(LEFT, 1, "shop 8", NOW);
         debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
 
         assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
@@ -193,8 +301,8 @@ class CutsTest {
     @Test
     void anEndThatALaterOneHasOvertakenIsNotAwaited() {
         announce();
-        debezium.add(LEFT, 0, "shop 7", NOW);
-        debezium.add(LEFT, 1, "shop 8", NOW);
+        send(LEFT, 0, "shop 7", NOW);
+        send(LEFT, 1, "shop 8", NOW);
         debezium.ends().add("shop", "8:1", Map.of("t", 1L), NOW);
 
         assertThat(heldAt(NOW)).isEmpty();
@@ -205,11 +313,11 @@ class CutsTest {
         announce();
         int partitions = 128;
         for (int number = 1; number < partitions; number++) {
-            debezium.add(new TopicPartition("t", number), 0, "shop 0", NOW);
+            send(new TopicPartition("t", number), 0, "shop 0", NOW);
         }
         for (int id = 0; id < 2_000; id++) {
             debezium.ends().add("shop", id + ":1", Map.of("t", id == 0 ? partitions : 1L), NOW);
-            debezium.add(LEFT, id, "shop " + id, NOW);
+            send(LEFT, id, "shop " + id, NOW);
         }
         Map<TopicPartition, Long> settled = IntStream.range(0, partitions)
                 .boxed()
@@ -240,13 +348,34 @@ class CutsTest {
     }
 
     private void announce() {
-        String change = "{\"op\":\"c\",\"source\":{\"name\":\"shop\",\"txId\":1},\"transaction\":{}}";
-        assertThat(debezium.transactionOf("t", change.getBytes(UTF_8))).isPresent();
+        assertThat(debezium.transactionOf("t", ANNOUNCED.getBytes(UTF_8))).isPresent();
         debezium.ends().follow(debezium.announcers());
     }
 
+    private void send(TopicPartition partition, long offset, String transaction, long millis) {
+        debezium.add(partition, offset, transaction);
+        debezium.ends().count(transaction, partition.topic(), millis);
+    }
+
+    private static RecordBatch batchAt(long offset, String value) {
+        return MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(NOW, value.getBytes(UTF_8)))
+                .firstBatch();
+    }
+
+    private static Map<TopicPartition, Long> settledAt(long offset) {
+        return Stream.concat(
+                        Stream.of(LEFT, RIGHT),
+                        IntStream.range(2, 128).mapToObj(number -> new TopicPartition("idle", number)))
+                .collect(Collectors.toMap(partition -> partition, _ -> offset));
+    }
+
+    private Map<TopicPartition, Long> heldAfter(int transactions) {
+        debezium.countChanges(Set.of(LEFT, RIGHT), NOW + HOUR);
+        return debezium.firstUnfinished(settledAt(transactions + 1L), Map.of());
+    }
+
     private boolean holdsOneOfTwoChanges(int id, long sentMillis, long nowMillis) {
-        debezium.add(LEFT, id, "shop " + id, sentMillis);
+        send(LEFT, id, "shop " + id, sentMillis);
         debezium.ends().add("shop", id + ":1", Map.of("t", 2L), sentMillis);
         return !heldAt(nowMillis).isEmpty();
     }
