@@ -3,6 +3,7 @@ package dev.shunt.cli;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
@@ -90,6 +91,51 @@ class SecondThoughtsIT {
 
         assertThat(admin.follow(queued, _ -> {}).phase()).isEqualTo(Phase.DONE);
         assertThat(live()).doesNotContain("legacy");
+    }
+
+    @Test
+    void aSavedPlanDropsNoLaterTableWithTheSameText() throws SQLException {
+        String staging = KEPT + "CREATE TABLE staging (id INT PRIMARY KEY);";
+        apply(staging, LOSSY);
+        PlanRequest drop = request(KEPT, LOSSY).with(edits(staging, KEPT, List.of()));
+        Optional<Expectation> seen = admin.explain(drop).expectation();
+        assertThat(follow(sendSaved(drop, seen))).isEqualTo(Phase.DONE);
+        assertThat(sendSaved(drop, seen)).isEqualTo(ApplyReply.NOTHING_TO_DO);
+
+        long again = apply(staging, LOSSY);
+
+        assertThat(sendSaved(drop, seen).problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("Migration " + again));
+        assertThat(query("SELECT count(*) FROM staging")).isEqualTo("0");
+    }
+
+    @Test
+    void aSavedPlanSeesThatItsTableWasRenamedAndReplaced() {
+        String staging = KEPT + "CREATE TABLE staging (id INT PRIMARY KEY);";
+        apply(staging, LOSSY);
+        long renaming = apply(KEPT + "CREATE TABLE old /* renamed from staging */ (id INT PRIMARY KEY);", HOLD);
+        PlanRequest drop = request(KEPT, LOSSY).with(edits(staging, KEPT, List.of()));
+        Optional<Expectation> seen = admin.explain(drop).expectation();
+
+        admin.promote(renaming);
+        eventually(() -> assertThat(admin.watch(renaming).phase()).isEqualTo(Phase.DONE));
+        apply(staging + "CREATE TABLE old (id INT PRIMARY KEY);", LOSSY);
+
+        assertThat(sendSaved(drop, seen).problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("Migration " + renaming));
+    }
+
+    @Test
+    void aSavedPlanStillRunsAfterEditsOfOtherDefinitions() {
+        String staging = KEPT + "CREATE TABLE staging (id INT PRIMARY KEY);";
+        apply(staging, LOSSY);
+        PlanRequest drop = request(KEPT, LOSSY).with(edits(staging, KEPT, List.of()));
+        Optional<Expectation> seen = admin.explain(drop).expectation();
+
+        apply(staging + "CREATE TABLE more (id INT PRIMARY KEY);", LOSSY);
+
+        assertThat(follow(sendSaved(drop, seen))).isEqualTo(Phase.DONE);
+        assertThat(live()).contains("more").doesNotContain("staging");
     }
 
     @Test
@@ -263,6 +309,16 @@ class SecondThoughtsIT {
 
     private static ApplyReply send(PlanRequest request, String author) {
         return admin.apply(ApplyRequest.of(request, UUID.randomUUID().toString(), author));
+    }
+
+    private static ApplyReply sendSaved(PlanRequest request, Optional<Expectation> seen) {
+        return admin.apply(
+                ApplyRequest.of(request, UUID.randomUUID().toString(), ME).expecting(seen));
+    }
+
+    private static Phase follow(ApplyReply reply) {
+        return admin.follow(reply.migration().orElseThrow(() -> new AssertionError(reply)), _ -> {})
+                .phase();
     }
 
     private static MigrationReport begin(PlanRequest request, String author) {

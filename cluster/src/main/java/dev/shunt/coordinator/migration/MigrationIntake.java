@@ -75,7 +75,7 @@ public final class MigrationIntake {
         return admissions
                 .admit(journal, id, request.plan())
                 .thenComposeAsync(
-                        admission -> switch (unlessItRetracts(admission, request, journal)) {
+                        admission -> switch (unlessUnintended(admission, request, journal)) {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
                             case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
                             case Admission.Admitted(PlannedChange planned, Forecast _)
@@ -85,13 +85,23 @@ public final class MigrationIntake {
                         term.loop());
     }
 
-    private static Admission unlessItRetracts(Admission admission, ApplyRequest request, Journal journal) {
+    private static Admission unlessUnintended(Admission admission, ApplyRequest request, Journal journal) {
         Optional<String> why = switch (admission) {
             case Admission.Refused _ -> Optional.empty();
-            case Admission.MustWait waiting -> Retractions.refusal(request, waiting.planned(), journal);
-            case Admission.Admitted admitted -> Retractions.refusal(request, admitted.planned(), journal);
+            case Admission.MustWait waiting -> whyUnintended(request, waiting.planned(), journal);
+            case Admission.Admitted admitted -> whyUnintended(request, admitted.planned(), journal);
         };
         return why.isPresent() ? new Admission.Refused(new Problem(Problem.Kind.REFUSED, why.get())) : admission;
+    }
+
+    /** A plan that has been carried out already has nothing left to do, and so is not stale. */
+    private static Optional<String> whyUnintended(ApplyRequest request, PlannedChange planned, Journal journal) {
+        List<Long> own = request.plan().edits().map(Edits::ownMigrations).orElse(List.of());
+        return Retractions.refusal(request, planned, journal)
+                .or(() -> request.expected()
+                        .filter(_ -> !planned.plan().tables().isEmpty())
+                        .filter(expected -> LaterEdits.overlap(expected, own, journal))
+                        .flatMap(expected -> Staleness.ofGraph(expected, journal)));
     }
 
     /** Definitions that have only just been swapped in cannot be read from every node yet. */
@@ -196,7 +206,7 @@ public final class MigrationIntake {
     }
 
     /**
-     * Edits that replace nothing unseen are as good on a later version. And a plan that has been carried out already is not
+     * Edits that replace nothing unseen are as good on a later version, but see {@link LaterEdits}. And a plan that has been carried out already is not
      * stale: a command whose outcome was unknown is run again.
      */
     private static Optional<ApplyReply> staleGraph(ApplyRequest request, Journal journal) {

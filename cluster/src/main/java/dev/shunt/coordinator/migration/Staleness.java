@@ -2,7 +2,6 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Expectation;
 import dev.shunt.change.MigrationReport;
-import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.ledger.Journal;
 import java.util.List;
@@ -23,8 +22,7 @@ final class Staleness {
                 && Expectation.fingerprintOf(journal.live().sources()).equals(expected.fingerprint())) {
             return Optional.empty();
         }
-        String since = journal.history().reports().stream()
-                .filter(report -> report.id() > expected.lastMigration() && report.phase() == Phase.DONE)
+        String since = LaterEdits.since(expected, journal).stream()
                 .map(Staleness::describe)
                 .collect(Collectors.joining());
         return Optional.of(

@@ -1,0 +1,64 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.Expectation;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableChange;
+import dev.shunt.ledger.Journal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds out whether a definition that a plan edits has been edited since the plan was made. A merge compares only texts,
+ * and a table with the same text may be another, with somebody else's rows.
+ */
+final class LaterEdits {
+    private LaterEdits() {}
+
+    /**
+     * True also if the history no longer tells.
+     *
+     * @param ownMigrations those that the plan's author had started, and knew of
+     */
+    static boolean overlap(Expectation expected, List<Long> ownMigrations, Journal journal) {
+        List<MigrationReport> later = since(expected, journal);
+        if (later.size() < journal.live().number() - expected.version()) {
+            return true;
+        }
+        Set<String> edited = editedNames(expected.tables());
+        return later.stream()
+                .filter(report -> !ownMigrations.contains(report.id()))
+                .anyMatch(report -> !Collections.disjoint(edited, editedNames(report.tables())));
+    }
+
+    /**
+     * The migrations that went live after the plan was made, whenever they began. Each made one version. So does a rebuild
+     * that is rolled back, which can only make this reach too far back.
+     */
+    static List<MigrationReport> since(Expectation expected, Journal journal) {
+        List<MigrationReport> all = wentLive(journal);
+        int versions = Math.clamp(journal.live().number() - expected.version(), 0, all.size());
+        return all.subList(all.size() - versions, all.size());
+    }
+
+    private static List<MigrationReport> wentLive(Journal journal) {
+        var reports = new ArrayList<>(journal.history().reports());
+        reports.removeIf(
+                report -> report.phase() != Phase.DONE || report.tables().isEmpty());
+        journal.swapping()
+                .filter(current -> !current.isUndoing())
+                .ifPresent(current ->
+                        reports.add(current.report(current.migration().startedAtMillis())));
+        return reports;
+    }
+
+    private static Set<String> editedNames(List<TableChange> tables) {
+        return tables.stream()
+                .filter(table -> table.action() != TableChange.Action.DOWNSTREAM)
+                .map(TableChange::name)
+                .collect(Collectors.toSet());
+    }
+}
