@@ -13,7 +13,9 @@ import dev.shunt.audit.history.Event.Migration.Kind;
 import dev.shunt.audit.history.Event.Point;
 import dev.shunt.audit.history.Event.Read;
 import dev.shunt.audit.history.Event.StoppedRead;
+import dev.shunt.audit.history.Event.Write;
 import dev.shunt.audit.model.Answer;
+import dev.shunt.audit.model.Change;
 import dev.shunt.audit.model.Edit;
 import dev.shunt.audit.model.Graph;
 import dev.shunt.audit.model.Probe;
@@ -118,6 +120,7 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     @Test
     void letsARefusalHaveANumberOnlyIfItDidNothingButWait() {
         String waited = "\"id\":4,\"phase\":\"refused\",\"work\":[],\"unsavedWork\":[],\"diskBytes\":0";
+        events.add(copy(29));
         events.add(command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 4));
         events.add(journal(waited));
         assertThat(broken()).isEmpty();
@@ -133,12 +136,23 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     }
 
     @Test
+    void findsAQueuedRefusalThatHadNoLoadToWaitFor() {
+        events.add(journal("\"id\":4,\"phase\":\"refused\""));
+        events.add(command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 4));
+        assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
+        events.add(copy(43));
+        assertThat(broken()).contains(Promise.REFUSED_MEANS_UNCHANGED);
+    }
+
+    @Test
     void findsAQueuedRefusalThatChangedSomethingOrWasNotToWait() {
+        events.add(copy(29));
         events.add(journal("\"id\":4,\"phase\":\"refused\""));
         events.add(journal("\"id\":5,\"phase\":\"refused\""));
         for (Migration refusal : List.of(
                 command(Kind.OVER_BUDGET, 40, 3, REMEDY, HELD, 4),
                 command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 5),
+                command(Kind.DATA_LOSS, 40, 3, "", NEW, 4),
                 command(Kind.BLOCKED, 40, 3, "", NEW, 4))) {
             events.add(refusal);
             assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
@@ -236,6 +250,11 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     private static Migration rebuildWithNothingToChange(int runs) {
         var command = new Command(NEW, 10 * SECOND, 12 * SECOND, runs, 0, "{\"tables\":[]}");
         return new Migration(Kind.REBUILD, List.of(command), NEW.edition(), 2);
+    }
+
+    private static Write copy(int second) {
+        return new Write(
+                call(WRITER, second, Outcome.UNKNOWN, "40003"), 1, 1, List.of(new Change.CopyOrders(1000, 1, 1, 0)));
     }
 
     private static Journal journal(String report) {
