@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import dev.shunt.client.GraphFolder;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
@@ -144,6 +145,49 @@ class BackupIT {
             Throwable refusal = catchThrowable(late::commit);
             assertThat(query(restored, "SELECT note FROM bulk WHERE id = 0")).containsExactly(List.of("newer"));
             assertThat(refusal).hasMessageContaining("a table was redefined");
+        }
+    }
+
+    @Test
+    void aSuspendedRestoreChangesNothingOnceAnotherRunHasFinished() throws Exception {
+        succeed(original.shunt("backup", backup()));
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var suspended = new RestoreRun(client, new BackupFolder(Path.of(backup())), line -> {
+                if (line.startsWith("Filling")) {
+                    succeed(restored.shunt("restore", backup()));
+                    String more = GraphFolder.asOneScript(client.liveSources()) + "CREATE TABLE fresh (id INT);";
+                    succeed(restored.shunt("apply", restored.graph(more).toString(), "--yes"));
+                }
+            });
+
+            Throwable refusal = catchThrowable(() -> suspended.restore(1));
+
+            assertThat(query(restored, "SELECT count(*) FROM fresh")).containsExactly(List.of("0"));
+            assertThat(query(restored, BULK)).isEqualTo(query(original, BULK));
+            assertThat(refusal).isInstanceOf(RestoreRun.Refused.class).hasMessageContaining("Another run");
+        }
+    }
+
+    @Test
+    void aRestoreThatWasTakenOverCannotEndTheOtherRun() throws Exception {
+        succeed(original.shunt("backup", backup()));
+        var backup = new BackupFolder(Path.of(backup()));
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var second = new RestoreRun(client, backup, line -> {
+                throw new CancellationException(line);
+            });
+            var first = new RestoreRun(client, backup, line -> {
+                if (line.startsWith("Filling")) {
+                    assertThatThrownBy(() -> second.restore(1)).hasMessageStartingWith("Loading");
+                }
+            });
+
+            assertThatThrownBy(() -> first.restore(1)).hasMessageContaining("Another run");
+            assertThat(GraphFolder.asOneScript(client.liveSources())).contains("shunt_restoring_", "shunt_loading_");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.backup;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
+import dev.shunt.admin.RestoreFence;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
@@ -11,6 +12,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.client.AdminClient;
 import dev.shunt.security.UserChange;
+import dev.shunt.security.Users;
 import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
 import java.sql.Connection;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
 /**
  * Restores a backup into an empty cluster: the tables, their rows, then the views, the users and the sources. Until the
  * end the graph has one more table, named after the backup. It shows that the restore is unfinished, and lets the same
- * command carry on where any other cluster with tables is refused.
+ * command carry on where any other cluster with tables is refused. Its text names the run, for {@link RestoreFence}.
  */
 public final class RestoreRun {
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
@@ -54,6 +56,9 @@ public final class RestoreRun {
     private final LoadGate gate;
     private final String author = System.getProperty("user.name");
 
+    /** The marker that is live, as far as this run knows: that of an earlier run, until it has put its own there. */
+    private Optional<SourceFile> liveMarker = Optional.empty();
+
     /** Throws unless the backup is whole. */
     public RestoreRun(AdminClient cluster, BackupFolder folder, Consumer<String> commentary) throws IOException {
         this.cluster = cluster;
@@ -62,18 +67,27 @@ public final class RestoreRun {
         manifest = folder.check();
         contents = manifest.contents();
         String name = "shunt_restoring_" + manifest.id();
-        marker = new SourceFile(name + ".sql", "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY);".formatted(name));
+        marker = new SourceFile(
+                name + ".sql",
+                "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY, \"run %s\" BOOLEAN);"
+                        .formatted(name, UUID.randomUUID()));
         gate = LoadGate.of(manifest);
     }
 
     public Manifest restore(int jobsPerNode) throws IOException {
+        if (findMarker().isPresent()) {
+            cluster.status().migration().ifPresent(running -> cluster.follow(running, _ -> {}));
+            liveMarker = findMarker();
+            if (liveMarker.isEmpty()) {
+                // That migration was the earlier run's last step.
+                return manifest;
+            }
+        }
         StatusApi.Status status = cluster.status();
-        boolean resumes = cluster.liveSources().contains(marker);
-        if (!resumes
+        if (liveMarker.isEmpty()
                 && (status.tables() + status.views() > 0 || !status.sources().isEmpty())) {
             throw new Refused("The cluster is not empty, so nothing was restored. Start a new one for the backup.");
         }
-        status.migration().filter(_ -> resumes).ifPresent(running -> cluster.follow(running, _ -> {}));
         // Sources come last, and once they run the backup's rows would undo their changes.
         if (status.sources().isEmpty()) {
             loadUnder(tablesOnly(), status, jobsPerNode);
@@ -86,11 +100,25 @@ public final class RestoreRun {
             }
             restoreUsers();
         }
+        checkNotTakenOver();
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
                 .changes()
                 .forEach(commentary);
         apply(contents.graph());
         return manifest;
+    }
+
+    private Optional<SourceFile> findMarker() {
+        return cluster.liveSources().stream()
+                .filter(file -> file.path().equals(marker.path()))
+                .findFirst();
+    }
+
+    /** For the steps that the cluster does not fence itself. */
+    private void checkNotTakenOver() throws Refused {
+        if (!findMarker().equals(liveMarker)) {
+            throw new Refused(RestoreFence.REFUSAL);
+        }
     }
 
     private void loadUnder(List<SourceFile> graph, StatusApi.Status status, int jobsPerNode) throws IOException {
@@ -103,6 +131,7 @@ public final class RestoreRun {
      * then set aside those that they had set aside in the original.
      */
     private void loadThroughViews(Refused unfilled, StatusApi.Status status, int jobsPerNode) throws IOException {
+        checkNotTakenOver();
         commentary.accept(
                 "The views could not be filled, so the rows are loaded again, through them. " + unfilled.getMessage());
         apply(List.of(marker));
@@ -132,7 +161,7 @@ public final class RestoreRun {
     private void apply(List<SourceFile> graph) throws Refused {
         MigrationApi.ApplyReply reply = cluster.apply(MigrationApi.ApplyRequest.of(
                 new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true),
-                Backup.RESTORE_TOKEN_PREFIX + UUID.randomUUID(),
+                RestoreFence.newToken(liveMarker),
                 author));
         Optional<String> trouble = reply.problem()
                 .map(Problem::message)
@@ -143,6 +172,7 @@ public final class RestoreRun {
         if (trouble.isPresent()) {
             throw new Refused("The restore is unfinished, as its graph could not be applied: " + trouble.get());
         }
+        liveMarker = Optional.of(marker);
     }
 
     private void load(StatusApi.Status status, int jobsPerNode) throws IOException {
@@ -183,12 +213,15 @@ public final class RestoreRun {
     }
 
     /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
-    private void restoreUsers() {
+    private void restoreUsers() throws Refused {
         Set<String> present = cluster.users().stream().map(UserApi.User::name).collect(Collectors.toSet());
-        contents.users().stream()
-                .filter(user -> !present.contains(user.name()))
-                .map(user ->
-                        new UserChange(UserChange.Kind.CREATE, user.name(), Optional.of(user.role()), user.verifier()))
-                .forEach(change -> cluster.changeUser(new UserApi.ChangeUser(author, change)));
+        for (Users.Account user : contents.users()) {
+            if (!present.contains(user.name())) {
+                checkNotTakenOver();
+                var change =
+                        new UserChange(UserChange.Kind.CREATE, user.name(), Optional.of(user.role()), user.verifier());
+                cluster.changeUser(new UserApi.ChangeUser(author, change));
+            }
+        }
     }
 }

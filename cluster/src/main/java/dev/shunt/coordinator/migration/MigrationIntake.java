@@ -4,6 +4,7 @@ import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.Problem;
+import dev.shunt.admin.RestoreFence;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Edits;
@@ -70,6 +71,9 @@ public final class MigrationIntake {
         Optional<ApplyReply> answer = find(request, fingerprint, journal).or(() -> staleGraph(request, journal));
         if (answer.isPresent()) {
             return CompletableFuture.completedFuture(answer);
+        }
+        if (!RestoreFence.admits(request.token(), journal.live())) {
+            return answer(refusal(RestoreFence.REFUSAL));
         }
         long id = journal.lastMigration() + 1;
         return admissions

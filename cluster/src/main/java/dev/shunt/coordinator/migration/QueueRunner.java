@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Problem;
+import dev.shunt.admin.RestoreFence;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -76,6 +77,9 @@ public final class QueueRunner {
     }
 
     private Step stepFor(QueuedMigration entry, Admission admission, Journal journal) {
+        if (!RestoreFence.admits(entry.submission().token(), journal.live())) {
+            return refusal(entry.id(), RestoreFence.REFUSAL);
+        }
         return switch (admission) {
             case Admission.Refused(Problem problem) -> refusal(entry.id(), problem.message());
             case Admission.MustWait(PlannedChange planned, var _) ->

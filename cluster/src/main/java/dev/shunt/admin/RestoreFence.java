@@ -1,0 +1,39 @@
+package dev.shunt.admin;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.planner.GraphVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Fences a restore's migrations, each of which replaces the whole graph. Its token names the marker that the live graph must
+ * have, or says that the graph must be empty. Every run has a marker of its own, so one that was suspended can change
+ * nothing once another has taken over.
+ */
+public final class RestoreFence {
+    public static final String REFUSAL =
+            "Another run has taken this restore over, or the graph was changed meanwhile. This run changes nothing more.";
+
+    private static final String PREFIX = Backup.RESTORE_TOKEN_PREFIX + "on-";
+    private static final String EMPTY_GRAPH = PREFIX + "nothing-";
+
+    private RestoreFence() {}
+
+    /** Without a marker, it is for an empty graph. */
+    public static String newToken(Optional<SourceFile> marker) {
+        return marker.map(RestoreFence::prefixFor).orElse(EMPTY_GRAPH) + UUID.randomUUID();
+    }
+
+    /** Whether a migration with this token may begin on that version. The restores of earlier builds are not fenced. */
+    public static boolean admits(String token, GraphVersion live) {
+        if (token.startsWith(EMPTY_GRAPH)) {
+            return live.catalog().tables().isEmpty() && live.views().isEmpty();
+        }
+        return !token.startsWith(PREFIX) || live.sources().stream().anyMatch(file -> token.startsWith(prefixFor(file)));
+    }
+
+    private static String prefixFor(SourceFile marker) {
+        return PREFIX + Expectation.fingerprintOf(List.of(marker)) + "-";
+    }
+}
