@@ -41,14 +41,25 @@ does not keep to one outcome either.
 Such a key of an order cannot change which rows a view has. To check one of the time would make a store below the view follow each second, and so have it refused.
 
 ## Plans of earlier builds stay
-**How it showed.** A folder of `1c158207` was opened by this release. With a bad row, one view still answered where its query fails, and two failed where theirs answer. Without one, all were right.
+**How it showed.** A check of the known issues found it. A folder of `1c158207` was opened by this release. With a bad row, one view still answered where its query fails, and two failed where theirs answer. Without one, all were right.
 A folder of `40f579d` is planned again, and does not have this.
 
 **Cause.** These fixes changed what texts are planned as, but `Semantics.VERSION` is 2 before and after them. So a coordinator finds its own semantics in the ledger, and does not look at the plans.
 
-**Not fixed, and not tried.** Going by the code, version 3 would have them planned again. But a coordinator of version 2 knows nothing of a later one, and would set every view aside during a rolling upgrade.
+**Fix.** The planner has a version of its own, `Semantics.PLANNER_VERSION`. A coordinator that finds another in the ledger, or none, plans the live text again and compares, as it does after `40f579d`.
+So nothing lists the plans that changed. Workers plan nothing and do not report it, so nodes of both builds compute side by side.
 
-**What helps.** Apply the graph without those views and their readers, and then with them. On a real node the views then agreed with their queries. `apply --full-refresh` of the same text says "No changes".
+The number is kept among the hashes of the zones. Version 3 would have made a coordinator of `1c158207` set every view aside, and it could not have read a new component.
+The entry it takes for a zone that no view names. It strikes it from the ledger before it plans anything, so the next new coordinator looks again.
 
-**Tests.** In `OutdatedViewsTest`, on a version that `1c158207` planned: `aPlanOfAnEarlierBuildOfThisLevelHidesNoFailure` and `norDoesItInventOne` are expected to fail,
-and `itsViewsAreRightOnceTheyHaveBeenDroppedAndCreatedAgain` passes.
+That alone still served `WHERE s::int > 7 AND id <= (SELECT sum(s::int) ...)` until its replacement, which waits for any hold. Its rows have their old form, and only a check is new.
+`UncheckedViews` now also has a view that may have been planned with guards and gains a check, unless it has all the checks of the unguarded plan, or would gain the same ones there.
+We first asked this of every view. That withheld right views of `40f579d`'s whose keys can fail. Of 145 queries of `FailingRowsTest` as `1c158207` plans them, 28 are replaced and 21 withheld, 14 of them by this rule.
+
+**Tests.** In `OutdatedViewsTest`, on versions that `1c158207` planned: `aPlanOfAnEarlierBuildOfThisLevelHidesNoFailure`, `norDoesItInventOne` and `aViewWhoseGuardsKeptRowsFromACheckIsStoppedAndNoOther`.
+`SemanticsTest.soItIsIfThatReleaseComputedAllAsThisOneDoes`.
+
+**Costs.** One entry in the ledger's `Semantics`. The first new coordinator plans the graph once or twice before it serves, which takes about a second for larkspur.
+A view whose guards have changed is withheld until it is built again, even if no row is bad. None of larkspur, parcels or bramble is.
+Coming from `40f579d`, so is one that has both an uncorrelated aggregate in a subquery and a join's key that can fail.
+If a node of `1c158207` coordinates again during the upgrade, it goes back to its own plans, and builds again the views that take a zone or an instant from a text.

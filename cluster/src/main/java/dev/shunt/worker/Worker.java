@@ -52,7 +52,7 @@ public final class Worker {
     private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
-    private final Semantics semantics = Semantics.ofThisProcess();
+    private final Semantics semantics = Semantics.ofThisProcess().withoutPlanner();
     private long term;
     private long termThatCompares = -1;
     private long newestGeneration;

@@ -41,6 +41,7 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
+import dev.shunt.value.Zone;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,6 +120,11 @@ class SemanticsTest {
     @Test
     void aViewThatWasPlannedOtherwiseIsPlannedAgain() {
         assertIsPlannedAgain(new Rehearsal(1), _ -> false);
+    }
+
+    @Test
+    void soItIsIfThatReleaseComputedAllAsThisOneDoes() {
+        assertIsPlannedAgain(new Rehearsal(1), new Semantics(OWN.version(), Zone.hashesOfRules()), _ -> false);
     }
 
     @Test
@@ -566,6 +572,10 @@ class SemanticsTest {
     }
 
     private static void assertIsPlannedAgain(Rehearsal rehearsal, Predicate<Step> losesCoordinator) {
+        assertIsPlannedAgain(rehearsal, new Semantics(OWN.version(), Map.of()), losesCoordinator);
+    }
+
+    private static void assertIsPlannedAgain(Rehearsal rehearsal, Semantics earlier, Predicate<Step> losesCoordinator) {
         SimulatedCluster cluster = rehearsal.cluster;
         // The audit takes a migration without edits only once something has been set aside.
         failOverFrom(new Semantics(OWN.version() + 1, OWN.zones()), rehearsal);
@@ -585,7 +595,7 @@ class SemanticsTest {
             }
         });
 
-        failOverFrom(new Semantics(OWN.version(), Map.of()), rehearsal);
+        failOverFrom(earlier, rehearsal);
 
         assertThat(cluster.state().journal().live().views().get("by_customer"))
                 .as("the form of the view")

@@ -14,6 +14,7 @@ import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,14 @@ class OutdatedViewsTest {
     void norAreThoseWhoseSubqueriesAreNowGuarded() throws IOException {
         old = version("40f579d-subqueries");
 
+        assertThat(outdatedIn(old).doubtful()).isEmpty();
+    }
+
+    @Test
+    void evenIfTheKeyOfOneHasAnotherCheck() throws IOException {
+        old = version("40f579d-keys");
+
+        assertThat(outdatedIn(old).views()).containsExactly("keyed");
         assertThat(outdatedIn(old).doubtful()).isEmpty();
     }
 
@@ -115,7 +124,7 @@ class OutdatedViewsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"40f579d", "40f579d-unchecked", "40f579d-no-clock"})
+    @ValueSource(strings = {"40f579d", "40f579d-unchecked", "40f579d-no-clock", "1c158207", "1c158207-checks"})
     void exactlyTheDoubtfulViewsAreWithheldAndNoneOnceReplaced(String name) throws IOException {
         old = version(name);
         Plan again = new Planner().plan(old, old.sources(), OutdatedViews.OPTIONS, FREE_NUMBER);
@@ -174,9 +183,6 @@ class OutdatedViewsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S5: a plan of an earlier build at level 2 is kept, and goes on hiding a failure",
-            withExceptions = AssertionError.class)
     void aPlanOfAnEarlierBuildOfThisLevelHidesNoFailure() throws IOException {
         GraphVersion upgraded = upgradedFrom1c158207();
 
@@ -184,12 +190,16 @@ class OutdatedViewsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "S10: a plan of an earlier build at level 2 is kept, and goes on failing on a row that nothing uses",
-            withExceptions = SqlException.class)
     void norDoesItInventOne() throws IOException {
         assertThat(readBesideABadRow(upgradedFrom1c158207(), "invents", "u")).containsExactly(List.of("1", "1"));
+    }
+
+    @Test
+    void aViewWhoseGuardsKeptRowsFromACheckIsStoppedAndNoOther() throws IOException {
+        old = version("1c158207-checks");
+
+        assertThat(stopped()).containsExactlyInAnyOrder("lacks", "reader");
+        assertThat(outdatedIn(old).doubtful()).containsExactly("lacks", "reader");
     }
 
     @Test
@@ -205,10 +215,10 @@ class OutdatedViewsTest {
         assertThat(readBesideABadRow(again, "invents", "u")).containsExactly(List.of("1", "1"));
     }
 
-    /** A coordinator plans the live text again only if the ledger has other semantics than its own. That build recorded version 2. */
+    /** A coordinator plans the live text again only if the ledger has other semantics than its own. That build recorded these. */
     private static GraphVersion upgradedFrom1c158207() throws IOException {
         GraphVersion planned = version("1c158207");
-        return Semantics.ofThisProcess().version() == 2
+        return Semantics.ofThisProcess().equals(new Semantics(2, Zone.hashesOfRules()))
                 ? planned
                 : new Planner()
                         .plan(planned, planned.sources(), OutdatedViews.OPTIONS, FREE_NUMBER)

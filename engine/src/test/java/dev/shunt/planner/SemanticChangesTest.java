@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Semantics;
+import dev.shunt.value.Zone;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,14 @@ class SemanticChangesTest {
     void aReleaseThatRecordedNothingLeavesOnlyWhatUsesNoZoneAndNothingMended() {
         assertThat(disputedWith(Semantics.UNRECORDED))
                 .containsExactly("almaty", "any_zone", "matched", "paris", "parsed", "squared");
+    }
+
+    @Test
+    void anotherPlannerComputesNothingDifferently() {
+        assertThat(OWN.withoutPlanner())
+                .isEqualTo(new Semantics(2, Zone.hashesOfRules()))
+                .isNotEqualTo(OWN);
+        assertThat(disputedWith(OWN.withoutPlanner())).isEmpty();
     }
 
     @Test

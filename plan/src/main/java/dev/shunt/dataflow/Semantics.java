@@ -1,15 +1,17 @@
 package dev.shunt.dataflow;
 
 import dev.shunt.value.Zone;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * All that a process computes by, and that no dataflow says. A row is retracted by computing it again, so a store may be
  * kept only by processes that agree, in whatever it uses, with those that built it.
  *
- * @param version raised by a release that changes what some function gives, or what some text is planned as
- * @param zones a hash of the rules of each region, by {@link Zone#regionOf}
+ * @param version raised by a release that changes what some function gives
+ * @param zones a hash of the rules of each region, by {@link Zone#regionOf}. The version of the planner is kept among them
  * @param inheritsPlans only in the ledger: whether some view may still be read as other semantics have planned it
  */
 public record Semantics(int version, Map<String, Long> zones, boolean inheritsPlans) {
@@ -17,6 +19,16 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
     public static final Semantics UNRECORDED = new Semantics(1, Map.of());
 
     private static final int VERSION = 2;
+
+    /** Raised by a release that changes what some text is planned as. Planning that text again tells which views it touches. */
+    private static final long PLANNER_VERSION = 1;
+
+    /**
+     * Earlier builds take this entry for the rules of a zone that no view names. So a coordinator of theirs keeps most stores,
+     * and strikes the entry from the ledger before it plans anything. A new component would stop it, and a new version
+     * would make it set every view aside.
+     */
+    private static final String PLANNER = "(planner)";
 
     public Semantics(int version, Map<String, Long> zones) {
         this(version, zones, false);
@@ -30,9 +42,16 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
         return new Semantics(version, zones, true);
     }
 
+    /** All that counts for a process that only computes what others have planned. */
+    public Semantics withoutPlanner() {
+        var rules = new TreeMap<>(zones);
+        rules.remove(PLANNER);
+        return new Semantics(version, Collections.unmodifiableMap(rules), inheritsPlans);
+    }
+
     /** The stores whose own inputs may give other rows under the other semantics. */
     public List<StoreId> disputedWith(Semantics other, Dataflow dataflow) {
-        var difference = new SemanticDifference(this, other, dataflow);
+        var difference = new SemanticDifference(withoutPlanner(), other.withoutPlanner(), dataflow);
         return dataflow.stores().stream()
                 .filter(store -> store instanceof Store.Derived derived && difference.affects(derived))
                 .map(Store::id)
@@ -41,6 +60,12 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
 
     /** A class of its own, as it loads the JDK's whole database of zones. */
     private static final class Own {
-        static final Semantics SEMANTICS = new Semantics(VERSION, Zone.hashesOfRules());
+        static final Semantics SEMANTICS = new Semantics(VERSION, zonesAndPlanner());
+
+        private static Map<String, Long> zonesAndPlanner() {
+            var all = new TreeMap<>(Zone.hashesOfRules());
+            all.put(PLANNER, PLANNER_VERSION);
+            return Collections.unmodifiableMap(all);
+        }
     }
 }

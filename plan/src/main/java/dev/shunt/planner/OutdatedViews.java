@@ -5,7 +5,6 @@ import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,13 +37,14 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Strin
                 .map(TableChange::name)
                 .filter(version.views()::containsKey)
                 .toList();
+        if (views.isEmpty()) {
+            return NONE;
+        }
         var otherwise = new ArrayList<>(views);
         otherwise.removeIf(view -> hasOneForm(view, version, plan.next()));
-        if (!otherwise.isEmpty()) {
-            unguarded(version, firstFreeNumber)
-                    .ifPresent(plain -> otherwise.removeIf(view -> hasOneForm(view, version, plain)));
-        }
-        Set<String> unchecked = UncheckedViews.of(views, version, plan.next());
+        Optional<UnguardedPlan> unguarded = UnguardedPlan.of(version, planner.read(version.sources()), firstFreeNumber);
+        unguarded.ifPresent(plain -> otherwise.removeIf(view -> hasOneForm(view, version, plain.next())));
+        Set<String> unchecked = UncheckedViews.of(views, version, plan.next(), unguarded);
         List<String> doubtful = version.views().keySet().stream()
                 .filter(view -> otherwise.contains(view) || unchecked.contains(view))
                 .sorted()
@@ -83,17 +83,7 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Strin
                         .toList();
     }
 
-    private static Optional<GraphVersion> unguarded(GraphVersion version, int firstFreeNumber) {
-        try {
-            return Optional.of(Planner.unguarded()
-                    .plan(version, version.sources(), OPTIONS, firstFreeNumber)
-                    .next());
-        } catch (Refusal | SqlException provesNothing) {
-            return Optional.empty();
-        }
-    }
-
-    private static boolean hasOneForm(String view, GraphVersion one, GraphVersion other) {
+    static boolean hasOneForm(String view, GraphVersion one, GraphVersion other) {
         return one.views().get(view).equals(other.views().get(view))
                 && DoubtfulView.Form.of(view, one)
                         .types()

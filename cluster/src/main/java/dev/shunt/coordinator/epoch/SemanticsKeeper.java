@@ -354,7 +354,8 @@ public final class SemanticsKeeper {
                     answers.put(
                             node,
                             new Answer(
-                                    fence.incarnation(), Optional.of(semantics).filter(its -> !its.equals(own))));
+                                    fence.incarnation(),
+                                    Optional.of(semantics).filter(its -> !its.equals(own.withoutPlanner()))));
                 },
                 _ -> term.loop().schedule(LeaderTerm.TICK, () -> beingAsked.remove(node)));
     }
