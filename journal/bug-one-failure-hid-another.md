@@ -22,10 +22,28 @@ An uncorrelated subquery that can fail has two more stores behind a condition th
 It first failed in the narrowing, which only the `WHERE` of its own query reaches. Of 42 views with a condition further out, 14 began to fail where PostgreSQL answers.
 The check is now a left join on the left side (`LateralInputs.checked`), to which the planner moves such conditions. That mended 12. It stores the table's distinct keys.
 
-**Still open**, each with a test in `FailingRowsTest`: a row that is dropped by a later join, or further out by a condition that can fail itself, as on `id + 1`. Both answered before the check.
-An inner join would wait for them, but an empty narrowed table would hide its failure again. Not to narrow would let any key with arithmetic in it expose all of the table's bad rows.
-We kept the check, as a missing error is worse than one too many.
-A subquery in the `WHERE` is such a later join. With `NOT EXISTS` or a scalar one, queries failed before the check too. One view with `EXISTS` answered before it.
+### The subquery is joined last
+**How it showed.** The review of that fix found rows for which the check failed and PostgreSQL answers: those that a later join drops, a subquery in the `WHERE`,
+or a formula further out, as on `id + 1`. Most had answered before the check.
+
+**Cause.** The check stood where the subquery is written, and only plain conditions on its left side were moved below it.
+
+**Fix.** `LateralChain` takes the `FROM` apart, through the queries in it. `PostponedLateral` puts it together again with the tables and conditions first that do not read the subquery's
+columns, and `Pipeline` adds the subqueries of the `WHERE` that do not. The check, and the values for which the subquery is computed, then come from the rows that are left.
+That holds for queries too, and for an aggregate, whose key had always failed so.
+
+We drew 840 such views, and ran each on four sets of rows, three with a bad one. PostgreSQL ran them under four sets of `enable_*`, and with five values in place of the bad one.
+In 429 runs the view had failed where PostgreSQL always answers. Now 88 do, and none answers where its result depends on the failure.
+One of the 88 is new. A scalar subquery that can fail now comes first, as in PostgreSQL, and there met a row that only a correlation two queries further out drops.
+
+**Wrong guess.** We first moved joins on keys that can fail too. Those then failed on rows which the subquery drops, in 27 runs that had answered.
+
+**Tests.** `theKeyOfALateralSubqueryFailsOnlyForRowsThatAreLeft` and the four beside it in `FailingRowsTest`.
+
+**Cost.** The values for such a subquery are taken from the join of those tables, so a view stores more, and an edit of a condition on them reaches the subquery's stores.
+
+**Still open**, with `aJoinOnAFormulaGuardsTheKeyOfALateralSubquery`: a join, `EXISTS` or `IN` that can fail itself stays behind the subquery, as in that wrong guess. So does a table that no equality
+ties to the left side, which would make a product, and a subquery of the `WHERE` that uses the time. Nothing is moved past a function in `FROM`, a grouping or a set operation.
 
 ## Where the two still differ
 35 of the views answer where PostgreSQL always fails, and give what it does with any value in place of the failing one. SQL leaves the first two kinds open, and PostgreSQL

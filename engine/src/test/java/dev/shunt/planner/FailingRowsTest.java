@@ -381,9 +381,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: an outer query's condition that can fail itself does not guard the key of a LATERAL subquery",
-            withExceptions = SqlException.class)
     void aFormulaFurtherOutGuardsTheKeyOfALateralSubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT * FROM (SELECT id + 1 AS next, n FROM events e, " + BY_BAD_KEY + ") q WHERE next = 2");
@@ -399,20 +396,65 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: the key of a LATERAL subquery fails for a row that a later join drops",
-            withExceptions = SqlException.class)
     void aLaterJoinGuardsTheKeyOfALateralSubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer = e.id");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: the key of a LATERAL subquery fails for a row that a subquery in the WHERE drops",
-            withExceptions = SqlException.class)
     void aSubqueryInTheWhereGuardsTheKeyOfALateralSubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT n FROM events e, " + BY_BAD_KEY + " WHERE e.id <= (SELECT max(customer) FROM orders)");
+    }
+
+    /** Each has a place for a LATERAL subquery, and keeps only the event whose {@code ref} is a number from it. */
+    static final List<String> BEHIND_THE_KEY = List.of(
+            "SELECT n FROM events e CROSS JOIN %s JOIN orders o ON o.customer = e.id",
+            "SELECT n FROM events e LEFT JOIN %s ON true JOIN customers c USING (id) JOIN cities t ON t.name = c.city WHERE region = 'BE'",
+            "SELECT n FROM events e, %s, customers c, orders o WHERE c.id = n AND o.customer = e.id",
+            "SELECT n FROM events e, %s WHERE n IN (SELECT id FROM cities) AND EXISTS (SELECT 1 FROM orders WHERE customer = e.id)",
+            "SELECT n FROM events e, %s WHERE (SELECT count(code::int) FROM orders WHERE customer = e.id) > 0",
+            "SELECT n FROM orders o JOIN (SELECT id, n FROM events e, %s) q ON q.id = o.customer",
+            "SELECT n, m FROM events e, %s, LATERAL (SELECT max(id) AS m FROM cities WHERE id = n) t WHERE e.id IN (SELECT customer FROM orders)");
+
+    @ParameterizedTest
+    @FieldSource("BEHIND_THE_KEY")
+    void theKeyOfALateralSubqueryFailsOnlyForRowsThatAreLeft(String form) throws SQLException {
+        String sum = "LATERAL (SELECT sum(code::int) AS n FROM orders WHERE id = e.ref::int) s";
+        for (String query : List.of(form.formatted(BY_BAD_KEY), form.formatted(sum))) {
+            try (Connection postgres = loaded();
+                    var rig = new PlannerRig(postgres, graph(query))) {
+                String asQuery = "(" + query + ") AS written";
+                assertThat(rig.read("v"))
+                        .isEqualTo(Postgres.query(postgres, query))
+                        .hasSize(1);
+                assertThat(rig.read(asQuery)).isEqualTo(rig.read("v"));
+
+                rig.mirror("UPDATE events SET ref = 'none'");
+
+                assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
+                assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
+                assertThatThrownBy(() -> rig.read(asQuery)).hasMessageContaining("invalid input syntax");
+            }
+        }
+    }
+
+    /** PostgreSQL's plan decides whether it answers. Here it always has, so that join must not come first. */
+    @Test
+    void aLateralSubqueryStillGuardsTheKeyOfALaterJoin() throws SQLException {
+        String query =
+                "SELECT n FROM events e, LATERAL (SELECT code::int AS n FROM orders WHERE id = e.id + 6 ORDER BY 1 LIMIT 1) s, orders o WHERE o.id = e.ref::int";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThat(rig.read("v")).containsExactly(List.of("1"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: a later join that can fail itself does not guard the key of a LATERAL subquery",
+            withExceptions = SqlException.class)
+    void aJoinOnAFormulaGuardsTheKeyOfALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.id = e.id + 6");
     }
 
     @Test

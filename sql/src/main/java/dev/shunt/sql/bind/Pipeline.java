@@ -1,12 +1,14 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Calls;
+import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
@@ -15,6 +17,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.PostponedLateral;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.decorrelate.Subquery;
@@ -96,7 +99,47 @@ public final class Pipeline {
             (hasSubquery(conjunct) ? nested : plain).add(conjunct);
         }
         rows.keepEarly(resolve(plain));
+        PostponedLateral.in(relation()).ifPresent(lateral -> keepBefore(lateral, nested));
         rows.whileJoining(() -> nested.forEach(conjunct -> keepIf(conjunct, true)));
+    }
+
+    /** Takes from the list the conjuncts that need not wait for the LATERAL subquery, and joins that after them. */
+    private void keepBefore(PostponedLateral lateral, List<Expression> nested) {
+        List<Expression> first =
+                nested.stream().filter(each -> isKnownBefore(lateral, each)).toList();
+        if (first.isEmpty() && !lateral.hasMoved()) {
+            return;
+        }
+        nested.removeAll(first);
+        RelationBuilder whole = rows;
+        rows = block.binding().buildOn(lateral.others());
+        keep(Expressions.and(first));
+        whole.replace(lateral.joinedTo(relation()));
+        rows = whole;
+    }
+
+    private boolean isKnownBefore(PostponedLateral lateral, Expression value) {
+        Optional<Deferred> deferred = block.deferred(value);
+        if (deferred.isPresent()) {
+            return deferred.get() instanceof Deferred.Nested nested
+                    && !ClockTables.isNeededBy(nested.query())
+                    && !isJoinThatCanFail(nested)
+                    && nested.inputs().stream().allMatch(input -> isKnownBefore(lateral, input));
+        }
+        return switch (value) {
+            case Constant _, Parameter _ -> true;
+            case Column column -> lateral.isKnownBefore(column.index() - firstColumn);
+            case Call call ->
+                !Clock.isIn(call) && call.arguments().stream().allMatch(each -> isKnownBefore(lateral, each));
+        };
+    }
+
+    /** PostgreSQL tests a scalar subquery as it reads the table. The others it may join later, when fewer rows are left to fail. */
+    private boolean isJoinThatCanFail(Deferred.Nested nested) {
+        return !(nested instanceof Deferred.Scalar)
+                && (canFail(nested)
+                        || nested.inputs().stream()
+                                .anyMatch(input -> hasSubquery(input) || Relations.canFailOver(relation(), input)));
     }
 
     /** From here on, only the keys and the block's aggregates can be used. Several sets are grouped apart, and put together. */

@@ -29,10 +29,24 @@ public final class LateralInputs {
         return new Relation.Project(join, Relations.columns(left));
     }
 
+    static boolean isChecked(Relation left) {
+        return withoutChecks(left) != left && isMark(withoutChecks(left));
+    }
+
     static Relation withoutChecks(Relation left) {
         return left instanceof Relation.Project(Relation.Join join, List<Expression> _) && isMark(join.right())
                 ? withoutChecks(join.left())
                 : left;
+    }
+
+    /** Other rows with the checks of a left side, whose conditions are restated for them. */
+    static Relation withChecksOf(Relation left, Relation rows, UnaryOperator<Expression> restate) {
+        return left instanceof Relation.Project(Relation.Join join, List<Expression> _) && isMark(join.right())
+                ? checked(
+                        withChecksOf(join.left(), rows, restate),
+                        join.right().inputs().getFirst(),
+                        restate.apply(join.condition()))
+                : rows;
     }
 
     /** Has at least the rows that pass the conditions, which must still be applied. */
@@ -101,7 +115,7 @@ public final class LateralInputs {
         return Relations.equatesColumns(condition) || !Relations.canFailOver(input, condition);
     }
 
-    private static Relation replaced(Relation within, Relation old, Relation replacement) {
+    static Relation replaced(Relation within, Relation old, Relation replacement) {
         Map<Relation, Relation> done = new IdentityHashMap<>();
         done.put(old, replacement);
         return old == replacement ? within : replaced(within, done);

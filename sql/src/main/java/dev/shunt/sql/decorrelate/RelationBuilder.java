@@ -99,7 +99,7 @@ public final class RelationBuilder {
         current = new Relation.Join(kind, current, right, condition);
     }
 
-    void replace(Relation relation) {
+    public void replace(Relation relation) {
         current = relation;
         narrow = relation;
         earlier.add(relation);
