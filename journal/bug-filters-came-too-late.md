@@ -71,18 +71,34 @@ planned anew on upgrade. The drawn views have 11% more stores. A guard in the `S
 **Cost.** Such a subquery computes its conditions twice, and has about two more stores. With the checks of keys, the drawn views have 6% more. An upgrade from `40f579d` builds
 them again while they are read; one that also uses the time is stopped meanwhile, as it gains a check.
 
+## A formula of the time
+**How it showed.** `CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN (SELECT sum(ref::int) ...) END` failed its view although no row took that branch. A tester of the guards found it.
+
+**Cause.** No store can follow such a guard without looking at all outer rows each second, so it was [given up](bug-views-of-the-time-refused.md), and the subquery's check failed the view for any bad row.
+
+**Fix.** Before a view does without all that, it tries `CarriedFailures`. The aggregate skips the rows on which its argument fails, but counts them and keeps the least of their values.
+Whatever uses the result evaluates the argument for that value again, and so fails with the same error. Behind a formula of the time, each read does so. It needs no new function.
+
+Of 1,744 runs of 436 drawn views, 731 had failed where PostgreSQL always answers. Now 313 do. None answers where its result depends on the failure, and no further view is refused.
+
+**Tests.** `aFormulaOfTheTimeGuardsASubquery` and `aSubqueryBehindAFormulaOfTheTimeFailsWhileARowUsesIt`.
+
+**Cost.** Two more aggregates for each such argument, and a read looks for failing rows first. As with any formula of the time, a view below fails only if it uses the value.
+A graph that needs a concession is bound once more at each change. An upgrade builds such views again.
+
 ## What is left
 Judged by their form, seven of those 14 are an `EXISTS` of which PostgreSQL makes a join, and there [its plan decides](bug-one-failure-hid-another.md#where-the-two-still-differ). In four it takes the conditions of a `WHERE`,
 or a condition and a join, in another order. The rest are among these kinds, each of which has a test that is expected to fail:
 - **No equality.** The groups and further subqueries of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
   Also a table that only an inequality ties, beside one that has a key: its guard would make a product.
   Which of its rows would fail is not known from their own columns.
-- **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md).
+- **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md), and a failure is carried only
+  from an aggregate's argument, or a scalar subquery's value, over one column of text or integers. Not from the subquery's `WHERE` or joins, nor if the formula is in the `WHERE` of the query that selects the value.
   To follow it, a store would have to look at all outer rows each second, or keep them on one shard for the day that a row fails.
 - **Many subqueries.** A fifth guard in one `SELECT` that is itself a subquery's value is dropped, and late guards do not see the conditions with subqueries just before them.
   Without that bound, planning seven uncorrelated ones allocated 32 GB in 36 s, as each guard repeats those before it. Counting only the uncorrelated ones
   passed the test, but took sixteen mixed ones from 0.1 s to 10 s. A live view must still be planned on upgrade, so neither was kept.
 - **Products.** After a comma, the `WHERE` does not guard a `LATERAL` subquery that is no aggregate. Nor does an inequality between two tables guard an uncorrelated subquery.
 
-Carrying a failure as a value of its group, and raising it where that is read, would need no guards. It takes a new function, which a cluster at
+Carrying any failure as a value of its group, and raising it where that is read, would need no guards. It takes a new function, which a cluster at
 level 1 could not plan, so live views would stop loading there.

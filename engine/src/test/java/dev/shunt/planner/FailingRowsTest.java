@@ -295,12 +295,45 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: a condition that changes every second, and is no bound on an age, does not guard a subquery",
-            withExceptions = SqlException.class)
     void aFormulaOfTheTimeGuardsASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                BAD_SUM,
+                "(SELECT count(ref::int) FROM events WHERE id = e.id + 1)",
+                "(SELECT ref::int FROM events WHERE id = e.id + 1)",
+                "(SELECT max(10 / (id - 2)) FROM events WHERE id <= e.id + 1)"
+            })
+    void aSubqueryBehindAFormulaOfTheTimeFailsWhileARowUsesIt(String subquery) throws SQLException {
+        String query = "SELECT id, CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN %s END FROM events e"
+                .formatted(subquery);
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThat(rig.read("v")).hasSize(3);
+
+            rig.mirror("UPDATE events SET opened = '2999-01-01' WHERE id = 1");
+            var expected = (SQLException) catchThrowable(() -> Postgres.query(postgres, query));
+            assertThatThrownBy(() -> rig.read("v"))
+                    .isInstanceOfSatisfying(
+                            SqlException.class,
+                            error -> assertThat(error.state().code()).isEqualTo(expected.getSQLState()));
+
+            rig.mirror("UPDATE events SET ref = '8', id = id * id");
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: a formula of the time does not guard what can fail in a subquery's WHERE",
+            withExceptions = SqlException.class)
+    void aFormulaOfTheTimeGuardsTheConditionOfASubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN (SELECT count(*) FROM events WHERE ref::int > 0) END FROM events");
     }
 
     /** No event has a number for its {@code ref}, and the subqueries see to it that none is cast. */

@@ -98,7 +98,7 @@ public final class GraphReader {
         try {
             return new DefinitionBinder(schema, zone).view(view, subqueries);
         } catch (SourceError error) {
-            if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries != Subqueries.GUARDED) {
+            if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries.compareTo(Subqueries.UNGUARDED) >= 0) {
                 throw error;
             }
             return new DefinitionBinder(schema, zone).view(view, Subqueries.UNGUARDED);

@@ -27,6 +27,7 @@ final class Concessions {
     private record Step(Subqueries subqueries, boolean checksJson) {}
 
     private static final List<Step> STEPS = List.of(
+            new Step(Subqueries.CARRYING_FAILURES, true),
             new Step(Subqueries.UNGUARDED, true),
             new Step(Subqueries.UNGUARDED, false),
             new Step(Subqueries.UNORDERED, false));

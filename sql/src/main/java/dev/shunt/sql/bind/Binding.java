@@ -85,6 +85,7 @@ public final class Binding {
         return new RelationBuilder(
                 start,
                 guarded,
+                subqueries == Subqueries.CARRYING_FAILURES,
                 guarded && isDefinition()
                         ? Optional.of(new StandIns(schema, this::newOuterReference))
                         : Optional.empty());

@@ -7,6 +7,8 @@ package dev.shunt.sql.bind;
 public enum Subqueries {
     /** They are computed only for the outer rows that use them, and hand on their order. */
     GUARDED,
+    /** They are computed for all rows, but a simple argument of an aggregate fails only where the result is used. */
+    CARRYING_FAILURES,
     /** They may be computed, and fail, for rows that nothing uses. */
     UNGUARDED,
     /** And their ORDER BY counts only for their own LIMIT. No view is run so; it shows whether only the order needs the time. */

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /** A relation being built. Columns are only ever added at its end, so expressions over it stay valid as it grows. */
 public final class RelationBuilder {
     private final boolean guardsSubqueries;
+    private final boolean carriesFailures;
     private final Optional<StandIns> standIns;
     private Relation current;
 
@@ -27,8 +28,13 @@ public final class RelationBuilder {
     private final List<Relation> earlier = new ArrayList<>();
     private boolean awaitsJoins;
 
-    /** @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view */
-    public RelationBuilder(Relation start, boolean guardsSubqueries, Optional<StandIns> standIns) {
+    /**
+     * @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view
+     * @param carriesFailures whether they use {@link CarriedFailures} instead
+     */
+    public RelationBuilder(
+            Relation start, boolean guardsSubqueries, boolean carriesFailures, Optional<StandIns> standIns) {
+        this.carriesFailures = carriesFailures;
         this.guardsSubqueries = guardsSubqueries;
         this.standIns = standIns;
         replace(start);
@@ -36,6 +42,10 @@ public final class RelationBuilder {
 
     public boolean guardsSubqueries() {
         return guardsSubqueries;
+    }
+
+    boolean carriesFailures() {
+        return carriesFailures;
     }
 
     Optional<StandIns> standIns() {

@@ -266,7 +266,13 @@ public final class Subquery {
 
     /** Adds aggregates over the relation's rows for each enclosing row. */
     private List<Expression> attach(Relation relation, AggregateCall... calls) {
-        var aggregate = new Relation.Aggregate(relation, List.of(), List.of(calls));
+        return enclosing.carriesFailures()
+                ? CarriedFailures.of(relation, List.of(calls), this::attach)
+                : attach(relation, List.of(calls));
+    }
+
+    private List<Expression> attach(Relation relation, List<AggregateCall> calls) {
+        var aggregate = new Relation.Aggregate(relation, List.of(), calls);
         Correlation correlation = correlation(aggregate);
         boolean onDemand = enclosing.guardsSubqueries() && Relations.canFail(aggregate);
         if (correlation.references().isEmpty() && onDemand) {
