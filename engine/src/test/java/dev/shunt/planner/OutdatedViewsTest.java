@@ -61,13 +61,25 @@ class OutdatedViewsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An upgrade withholds a right view whose subquery refers to an outer CHAR(n)",
-            withExceptions = AssertionError.class)
     void norAreThoseWithASubqueryOverCharsOfOneLength() throws IOException {
         old = version("40f579d-chars");
 
         assertThat(outdatedIn(old).doubtful()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An upgrade withholds a right view whose subquery aggregates a formula that can now fail",
+            withExceptions = AssertionError.class)
+    void norIsOneThatJoinsTextsInASubquery() throws IOException {
+        assertThat(outdatedIn(version("40f579d-padding")).doubtful()).doesNotContain("joined_texts");
+    }
+
+    @Test
+    void oneWithASubqueryOverCharsOfSeveralLengthsIsStopped() throws IOException {
+        old = version("40f579d-padding");
+
+        assertThat(stopped()).contains("mixed");
     }
 
     @Test
