@@ -24,6 +24,8 @@ final class ColumnValues {
     private final List<Object> nearConstants;
     /** The more filters a value passes, the more often it is listed. */
     private final List<Object> passing = new ArrayList<>();
+    /** Those that pass the most filters. */
+    private final List<Object> best = new ArrayList<>();
     /** These make the rows by which the two versions differ. */
     private final List<Object> failingAnEdit = new ArrayList<>();
 
@@ -39,10 +41,18 @@ final class ColumnValues {
         nearConstants = Lists.concatenate(
                 around, PassingValues.beyond(Lists.concatenate(common, around), filters, tests.filters(), type, mix));
         List<Evaluator> edited = compiled(tests.edited(), type);
+        int mostPassed = 0;
         for (Object value : new LinkedHashSet<>(Lists.concatenate(common, nearConstants))) {
             Object[] row = {value};
             int passed =
                     (int) filters.stream().filter(filter -> filter.test(row)).count();
+            if (passed > mostPassed) {
+                mostPassed = passed;
+                best.clear();
+            }
+            if (passed == mostPassed) {
+                best.add(value);
+            }
             passing.addAll(Collections.nCopies(Math.min(passed * passed, MOST_COPIES), value));
             if (edited.stream().anyMatch(filter -> !filter.test(row))) {
                 failingAnEdit.addAll(Collections.nCopies(Math.min(1 + passed * passed, MOST_COPIES), value));
@@ -66,6 +76,15 @@ final class ColumnValues {
 
     boolean isTested() {
         return !nearConstants.isEmpty();
+    }
+
+    boolean isFiltered() {
+        return !passing.isEmpty();
+    }
+
+    /** The values that pass the most filters, in turn. */
+    Object best(int turn) {
+        return best.get(turn % best.size());
     }
 
     Object draw(Random random, boolean nullable) {

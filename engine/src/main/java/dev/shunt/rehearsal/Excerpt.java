@@ -38,11 +38,15 @@ import java.util.stream.Stream;
  */
 record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
     static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
-        GraphVersion next = plan.next();
-        List<ViewDefinition> views = affected(live, next, desired).stream()
+        List<ViewDefinition> views = affected(live, plan.next(), desired).stream()
                 .filter(view -> !ClockTables.has(view.name()))
                 .limit(mostViews)
                 .toList();
+        return of(live, plan, views);
+    }
+
+    static Excerpt of(GraphVersion live, Plan plan, List<ViewDefinition> views) {
+        GraphVersion next = plan.next();
         Set<StoreId> needed = upstreamOf(
                 views.stream()
                         .flatMap(view ->
@@ -55,6 +59,28 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 withFills(only(needed, live.dataflow()), plan.nextFreeNumber()),
                 only(needed, plan.transition()),
                 only(needed, next.dataflow()));
+    }
+
+    /** The columns of all its stores and views together. */
+    int width() {
+        return transition.stores().stream().mapToInt(Excerpt::widthOf).sum()
+                + views.stream().mapToInt(view -> view.fields().size()).sum();
+    }
+
+    private static int widthOf(Store store) {
+        return switch (store) {
+            case Store.Table table -> table.missingValues().size();
+            case Store.Derived derived ->
+                derived.inputs().stream()
+                        .mapToInt(input -> input.flow().columns().size())
+                        .max()
+                        .orElse(0);
+        };
+    }
+
+    /** The store, and all that it is computed from. */
+    Set<StoreId> upstreamOf(StoreId store) {
+        return upstreamOf(List.of(store), List.of(before, transition, after));
     }
 
     /** With every expression changed, in the definitions and in all three dataflows. */

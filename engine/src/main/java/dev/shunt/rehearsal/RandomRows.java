@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Draws writes to base tables. The same plan always gets the same rows. */
@@ -28,6 +30,11 @@ final class RandomRows {
     private final Map<Type, List<Object>> numbered = new HashMap<>();
     private final Map<Type, List<Object>> oddities = new HashMap<>();
     private final Map<StoreId, Set<ByteBuffer>> present = new HashMap<>();
+    private final int seed;
+    private Optional<Crowd> awaited = Optional.empty();
+    /** The keys of a crowd's rows. They stay until their table is emptied, so that its groups keep their sizes. */
+    private final Map<StoreId, Set<ByteBuffer>> crowded = new HashMap<>();
+
     private boolean extreme;
 
     /** A table whose key is one column gets about {@code keys} rows. */
@@ -36,6 +43,13 @@ final class RandomRows {
         this.mix = mix;
         this.keys = keys;
         this.tested = tested;
+        this.seed = seed;
+    }
+
+    /** Its rows come with the first writes to its table. */
+    RandomRows with(Crowd crowd) {
+        awaited = Optional.of(crowd);
+        return this;
     }
 
     /** From now on, doubles and intervals are as large as they can be. False if no table has any. */
@@ -54,19 +68,69 @@ final class RandomRows {
         var changes = new ArrayList<RowChange>();
         for (int number = 0; number < keys; number++) {
             if (number != ColumnValues.COMMON - 1 && random.nextDouble() < share) {
-                Object[] slots = row(table, number);
-                byte[] key = KeyCodec.encode(table.store().keyColumns().stream()
-                        .map(slot -> slots[slot])
-                        .toArray());
-                keysOf(table).add(ByteBuffer.wrap(key));
-                changes.add(new RowChange(table.store().id(), key, RowCodec.encode(slots)));
+                changes.add(upsert(table, row(table, number), keysOf(table)));
+            }
+        }
+        awaited.filter(crowd -> crowd.table().equals(table.store().id())).ifPresent(crowd -> {
+            awaited = Optional.empty();
+            changes.addAll(upserts(table, crowd));
+        });
+        return changes;
+    }
+
+    /** Each group also gets some usual rows, which an edit may tell apart, and which come and go. */
+    private List<RowChange> upserts(Catalog.Writable table, Crowd crowd) {
+        var changes = new ArrayList<RowChange>();
+        Set<ByteBuffer> staying = crowded.computeIfAbsent(table.store().id(), _ -> new LinkedHashSet<>());
+        for (int group = 0; group < crowd.sizes().size(); group++) {
+            int size = crowd.sizes().get(group);
+            for (int member = 0; member < size + keys; member++) {
+                boolean isUsual = member >= size;
+                Object[] slots = member(table, crowd, seed + group, keys + changes.size(), isUsual);
+                changes.add(upsert(table, slots, isUsual ? keysOf(table) : staying));
             }
         }
         return changes;
     }
 
+    /** What is neither grouped, joined nor filtered by differs from row to row, for a count of distinct values. So does some part of the key. */
+    private Object[] member(Catalog.Writable table, Crowd crowd, int turn, int number, boolean isUsual) {
+        IntFunction<StoredColumn> slotAt =
+                position -> new StoredColumn(table.store().id(), table.slots().get(position));
+        List<Integer> key = table.definition().primaryKey();
+        int counting = key.reversed().stream()
+                .filter(position -> !crowd.alike().contains(slotAt.apply(position)))
+                .findFirst()
+                .orElse(key.getLast());
+        var slots = new Object[table.store().missingValues().size()];
+        for (int position = 0; position < table.slots().size(); position++) {
+            ColumnDefinition column = table.definition().columns().get(position);
+            StoredColumn slot = slotAt.apply(position);
+            ColumnValues values = valuesOf(slot, column.type());
+            boolean isAlike = crowd.alike().contains(slot);
+            if (position == counting || !(isAlike || isUsual || values.isFiltered())) {
+                slots[slot.position()] = ValueMix.serial(number, column.type());
+            } else if (isUsual && !isAlike) {
+                slots[slot.position()] = values.draw(random, !column.notNull() && !key.contains(position));
+            } else {
+                slots[slot.position()] = values.best(turn);
+            }
+        }
+        return slots;
+    }
+
+    private static RowChange upsert(Catalog.Writable table, Object[] slots, Set<ByteBuffer> written) {
+        byte[] key = KeyCodec.encode(
+                table.store().keyColumns().stream().map(slot -> slots[slot]).toArray());
+        written.add(ByteBuffer.wrap(key));
+        return new RowChange(table.store().id(), key, RowCodec.encode(slots));
+    }
+
     /** Deletes about this share of the table's rows, but fewer of the first, or little would get through a chain of joins. */
     List<RowChange> deletes(Catalog.Writable table, double share) {
+        if (share == 1 && crowded.containsKey(table.store().id())) {
+            keysOf(table).addAll(crowded.remove(table.store().id()));
+        }
         List<ByteBuffer> all = List.copyOf(keysOf(table));
         List<ByteBuffer> doomed = IntStream.range(0, all.size())
                 .filter(index -> random.nextDouble() < (index < ColumnValues.COMMON ? share * share : share))

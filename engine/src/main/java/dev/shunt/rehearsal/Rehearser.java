@@ -30,6 +30,7 @@ public final class Rehearser {
     private static final int FEW_KEYS = 5;
 
     private static final int MOST_DRAWS = 3;
+    private static final int MOST_CROWDS = 8;
     private static final int DRAWS_TO_CONFIRM = 20;
     /** The first build of a larger graph is rehearsed as far as this. */
     private static final int MOST_VIEWS = 300;
@@ -58,7 +59,37 @@ public final class Rehearser {
                                 .takeWhile(_ -> !hasComparedMost())
                                 .mapToObj(draw -> run(ValueMix.PLAIN, draw))
                                 .flatMap(Optional::stream)
-                                .findFirst()));
+                                .findFirst())
+                        .or(this::runWithCrowds));
+    }
+
+    /** Only for the views that have stayed empty, as so many rows take time. */
+    private Optional<RehearsalOutcome.Failed> runWithCrowds() {
+        if (hasComparedAll()) {
+            return Optional.empty();
+        }
+        Excerpt rest = Excerpt.of(
+                live,
+                plan,
+                excerpt.views().stream()
+                        .filter(view -> !compared.contains(view.name()))
+                        .toList());
+        List<Crowd> crowds = Crowd.of(rest, live, plan.next());
+        return IntStream.range(0, Math.min(MOST_CROWDS, MOST_DRAWS * crowds.size()))
+                .takeWhile(_ -> !hasComparedAll())
+                .mapToObj(turn -> run(rest, crowds.get(turn % crowds.size()), turn / crowds.size()))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(Excerpt part, Crowd crowd, int seed) {
+        try {
+            var rows = new RandomRows(ValueMix.PLAIN, KEYS, TestedValues.of(part, live, plan.next()), seed);
+            return new RehearsalRun(live, plan.next(), part, rows.with(crowd), compared).run();
+        } catch (CompletionException | BackgroundGuard.Overrun failure) {
+            LOG.debug("could not rehearse with groups of {} rows", crowd.sizes(), failure);
+            return Optional.empty();
+        }
     }
 
     private Optional<RehearsalOutcome.Failed> runWithEasyHashes() {
@@ -104,7 +135,8 @@ public final class Rehearser {
                 () -> IntStream.range(0, DRAWS_TO_CONFIRM)
                         .mapToObj(seed -> run(ValueMix.PLAIN, seed))
                         .flatMap(Optional::stream)
-                        .findFirst());
+                        .findFirst()
+                        .or(this::runWithCrowds));
     }
 
     private boolean hasComparedAll() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What a dataflow tests of each base column, however many stores lie between the two. Rows are drawn from this, so that
@@ -55,20 +56,28 @@ final class TestedValues {
             Function.IN, Function.NOT_DISTINCT, Function.NULLIF, Function.LIKE, Function.ILIKE, Function.STARTS_WITH);
 
     private final Map<StoreId, Store> stores;
+    /** Whether a column is traced back only as far as a total or a rank. */
+    private final boolean endsAtTotals;
+
     private final Map<StoredColumn, Set<StoredColumn>> origins = new HashMap<>();
     private final Map<StoredColumn, Tests> tests = new HashMap<>();
 
-    private TestedValues(Dataflow dataflow) {
+    TestedValues(Dataflow dataflow) {
+        this(dataflow, false);
+    }
+
+    private TestedValues(Dataflow dataflow, boolean endsAtTotals) {
         this.stores = dataflow.storesById();
+        this.endsAtTotals = endsAtTotals;
     }
 
     /** By slot. In a first build, no filter counts as edited. */
     static Map<StoredColumn, Tests> of(Excerpt excerpt, GraphVersion live, GraphVersion next) {
-        Map<StoredColumn, Tests> after = of(excerpt.after(), next.catalog());
+        Map<StoredColumn, Tests> after = of(excerpt.after(), next.catalog(), false);
         if (live.views().isEmpty()) {
             return after;
         }
-        Map<StoredColumn, Tests> before = of(excerpt.before(), live.catalog());
+        Map<StoredColumn, Tests> before = of(excerpt.before(), live.catalog(), false);
         var both = new HashMap<>(before);
         both.putAll(after);
         both.replaceAll(
@@ -76,9 +85,29 @@ final class TestedValues {
         return both;
     }
 
+    /** What either version tests of counts, sums and ranks. */
+    static Map<StoredColumn, Tests> ofTotals(Excerpt excerpt, GraphVersion live, GraphVersion next) {
+        var both = new HashMap<>(of(excerpt.after(), next.catalog(), true));
+        of(excerpt.before(), live.catalog(), true).forEach((column, tests) -> both.merge(column, tests, Tests::along));
+        Set<StoreId> tables = excerpt.transition().stores().stream()
+                .filter(Store.Table.class::isInstance)
+                .map(Store::id)
+                .collect(Collectors.toSet());
+        both.keySet().removeIf(column -> tables.contains(column.store));
+        return both;
+    }
+
+    /** The slots of base tables that the first so many columns of a store's key are computed from. */
+    Set<StoredColumn> ofKey(Store store, int width) {
+        return store.keyColumns().stream()
+                .limit(width)
+                .flatMap(position -> originsOf(new StoredColumn(store.id(), position)).stream())
+                .collect(Collectors.toSet());
+    }
+
     /** What the dataflow's inputs test, and those flows of the catalog that read it. */
-    private static Map<StoredColumn, Tests> of(Dataflow dataflow, Catalog catalog) {
-        var tested = new TestedValues(dataflow);
+    private static Map<StoredColumn, Tests> of(Dataflow dataflow, Catalog catalog, boolean endsAtTotals) {
+        var tested = new TestedValues(dataflow, endsAtTotals);
         for (Store store : dataflow.stores()) {
             if (store instanceof Store.Derived derived) {
                 derived.inputs().forEach(input -> tested.note(input.flow()));
@@ -153,7 +182,8 @@ final class TestedValues {
     }
 
     private Set<StoredColumn> originsOf(StoredColumn column) {
-        if (!(stores.get(column.store) instanceof Store.Derived store)) {
+        if (!(stores.get(column.store) instanceof Store.Derived store)
+                || (endsAtTotals && isTotal(store, column.position))) {
             return Set.of(column);
         }
         Set<StoredColumn> found = origins.get(column);
@@ -169,6 +199,21 @@ final class TestedValues {
             origins.put(column, found);
         }
         return found;
+    }
+
+    private static boolean isTotal(Store.Derived store, int position) {
+        return switch (store) {
+            case Store.Groups groups ->
+                position >= groups.keyWidth()
+                        && !groups.accumulators()
+                                .get(position - groups.keyWidth())
+                                .kind()
+                                .isExtreme();
+            case Store.Ranking ranking ->
+                ranking.inputs().stream()
+                        .allMatch(input -> position >= input.flow().columns().size());
+            case Store.Index _, Store.Check _ -> false;
+        };
     }
 
     /** Negative for an accumulator that the input leaves alone. */

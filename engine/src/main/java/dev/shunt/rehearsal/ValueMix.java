@@ -6,6 +6,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -63,6 +64,13 @@ enum ValueMix {
                 .flatMap(text -> parse(text, type).stream())
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("No value of " + type.sqlName() + " can be made up"));
+    }
+
+    /** As {@link #numbered}, but dates do not repeat. */
+    static Object serial(int number, Type type) {
+        return parse(Integer.toString(number + 1), type)
+                .or(() -> parse(LocalDate.of(2025, 1, 1).plusDays(number).toString(), type))
+                .orElseGet(() -> numbered(number, type));
     }
 
     /** For the types whose sums are no wider than they are. */

@@ -134,9 +134,44 @@ class RehearsingPlannerTest {
     }
 
     @Test
-    @ExpectedToFail("A rehearsal passes without comparing a view that takes more rows than it has")
     void rowsAreFoundThatMakeALargeGroup() {
         assertThat(rehearse(plan(planner, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000)")))
+                .isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000)",
+                "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) >= 50)",
+                "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) BETWEEN 200 AND 300)",
+                "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(DISTINCT status) > 100)",
+                "shop IN (SELECT shop FROM orders WHERE status = 'paid' GROUP BY 1 HAVING count(amount) > 100)",
+                "shop IN (SELECT shop FROM orders JOIN other o ON o.id = shop GROUP BY 1 HAVING count(*) > 100)",
+                "(SELECT count(*) FROM other) > 100",
+                "id IN (SELECT id FROM (SELECT id, count(*) OVER (PARTITION BY shop) AS n FROM orders) o WHERE n > 100)",
+                "shop IN (SELECT shop FROM (SELECT shop, rank() OVER (PARTITION BY shop ORDER BY id) AS n FROM orders) o WHERE n > 100)"
+            })
+    void aWrongPatchIsFoundBehindALargeGroup(String filter) {
+        aWrongPatchIsFoundBehindAHash(filter);
+    }
+
+    @Test
+    void aWrongBoundForAGroupIsConfirmed() {
+        String filter = "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > %d)";
+        Plan wrong = claiming(filter.formatted(200), plan(planner, filter.formatted(100)));
+        var rehearser =
+                new Rehearser(first.next(), wrong, planner.read(wrong.next().sources()));
+
+        assertThat(rehearser.rehearsePlainly(Duration.ofMinutes(1))).isInstanceOf(RehearsalOutcome.Failed.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A rehearsal passes without comparing a view that takes more rows than it can hold",
+            withExceptions = AssertionError.class)
+    void rowsAreFoundThatMakeAHugeGroup() {
+        assertThat(rehearse(plan(planner, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000000)")))
                 .isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 
