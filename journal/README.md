@@ -189,6 +189,8 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
 - [A saved plan dropped a later table with the same text](bug-saved-plan-drops-a-later-table.md)
 - [A suspended restore woke up and dropped later tables](bug-suspended-restore.md)
+- [Ctrl-C before the first reply left an edit that could not be taken back](bug-apply-killed-before-its-reply.md)
+- [A refused request went live later, by its first copy](bug-refused-request-goes-live.md)
 - [M4, M11: views read the clock of another point](bug-clock-of-another-point.md)
 - [M6: a change that could not fit the disk was admitted](bug-backfill-fills-the-disk.md)
 - [M7: the backfill of a median slowed almost to a halt](bug-median-backfill-halts.md)

@@ -4,9 +4,11 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Expectation;
+import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.MigrationApi.Revision;
 import dev.shunt.admin.MigrationApi.Undo;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
@@ -14,6 +16,8 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.track.Tracker;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.GraphFolder;
@@ -177,6 +181,51 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void anEditIsTakenBackThoughItsCommandNeverGotAReply() throws IOException {
+        Path folder = cluster.graph(orders("", 0));
+        assertThat(cluster.shunt("apply", folder.toString(), "--yes", "--track").exit())
+                .isZero();
+        Tracker tracker = Tracker.find(new GraphInput(folder, List.of()), admin).orElseThrow();
+        Edits edits = edits(orders("", 0), orders("", 1), List.of());
+
+        // All that an apply has done when it is killed while the cluster plans.
+        tracker.sending("unanswered", edits.definitions());
+        follow(admin.apply(ApplyRequest.of(request(orders("", 1), LOSSY).with(edits), "unanswered", ME)));
+
+        assertThat(cluster.shunt("apply", folder.toString(), "--yes").exit()).isZero();
+        assertThat(live()).contains("id > 0");
+    }
+
+    @Test
+    void aLateCopyOfARefusedPromotionDoesNotGoLive() throws SQLException {
+        String graph = """
+                CREATE TABLE w (id INT PRIMARY KEY, b INT);
+                CREATE MATERIALIZED VIEW parts AS SELECT id, 10 %s b AS part FROM w;""";
+        apply(graph.formatted("+"), LOSSY);
+        long held = apply(graph.formatted("/"), HOLD);
+        execute("INSERT INTO w VALUES (1, 0); FLUSH");
+        String copy = "{\"migration\":%d,\"after\":%d}".formatted(held, revision());
+        assertThat(call("promote", copy).problem()).isPresent();
+        execute("DELETE FROM w; FLUSH");
+
+        call("promote", copy);
+
+        assertThat(admin.watch(held).phase()).isEqualTo(Phase.HELD);
+        assertThat(admin.promote(held).migration().orElseThrow().phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void aLateCopyOfARefusedApplyIsNotJudgedAgain() throws SQLException {
+        apply(orders("", 0), LOSSY);
+        var careful = new PlanOptions(false, false, false, Optional.empty());
+        String copy =
+                Json.write(ApplyRequest.of(request(KEPT, careful), "late", ME).following(revision()));
+        assertThat(call("apply", copy).problem()).isPresent();
+
+        assertThat(call("apply", copy).mustFollow()).isPresent();
+    }
+
+    @Test
     void aBaseThatCannotBeWrittenStopsAnApplyBeforeItBegins() throws IOException {
         apply(orders("", 0), LOSSY);
         Path folder = cluster.graph(KEPT);
@@ -314,6 +363,14 @@ class SecondThoughtsIT {
     private static ApplyReply sendSaved(PlanRequest request, Optional<Expectation> seen) {
         return admin.apply(
                 ApplyRequest.of(request, UUID.randomUUID().toString(), ME).expecting(seen));
+    }
+
+    private static long revision() throws SQLException {
+        return Json.read(query("CALL shunt.revision('{}')"), Revision.class).number();
+    }
+
+    private static ApplyReply call(String command, String json) throws SQLException {
+        return Json.read(query("CALL shunt.%s('%s')".formatted(command, json)), ApplyReply.class);
     }
 
     private static Phase follow(ApplyReply reply) {

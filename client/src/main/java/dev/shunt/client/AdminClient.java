@@ -16,6 +16,7 @@ import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Lineage;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.client.Dialler.Dialled;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.value.SqlState;
@@ -123,6 +124,16 @@ public final class AdminClient implements AutoCloseable {
         return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
     }
 
+    /**
+     * The migration that the request with this token began or queued. If that is still being planned, this waits for it.
+     * Asking begins nothing, as the question follows no revision.
+     */
+    public Optional<MigrationReport> migrationOf(String token) {
+        var nothing = new MigrationApi.PlanRequest(List.of(), new PlanOptions(false, false, false, Optional.empty()));
+        return call(MigrationApi.APPLY, MigrationApi.ApplyRequest.of(nothing, token, ""), PLANNING)
+                .migration();
+    }
+
     /** Returns once the migration is held, or has ended. */
     public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
         MigrationReport report = migration;
@@ -147,12 +158,15 @@ public final class AdminClient implements AutoCloseable {
 
     /** Waits until the migration is held, and returns once it has ended or with the reason why it cannot go live. */
     public ApplyReply promote(long migration) {
-        var request = new MigrationApi.Watch(migration);
+        long revision = call(MigrationApi.REVISION, Procedure.NOTHING, QUICK).number();
+        var request = new MigrationApi.Promote(migration, Optional.of(revision));
         ApplyReply reply = call(MigrationApi.PROMOTE, request, QUICK);
         try {
-            while (reply.migration()
-                    .filter(report -> !report.phase().hasEnded())
-                    .isPresent()) {
+            while (reply.mustFollow().isPresent()
+                    || reply.migration()
+                            .filter(report -> !report.phase().hasEnded())
+                            .isPresent()) {
+                request = new MigrationApi.Promote(migration, reply.mustFollow().or(request::after));
                 reply = call(MigrationApi.PROMOTE, request, QUICK);
             }
         } catch (IllegalStateException failure) {

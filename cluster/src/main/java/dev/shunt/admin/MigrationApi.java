@@ -37,7 +37,7 @@ public interface MigrationApi {
             new Procedure<>("cancel", Role.MIGRATE, Cancel.class, MigrationReport.class);
 
     /** Swaps the migration in if it is held. While the reply's report is FILLING or HELD, nothing was done yet. */
-    Procedure<Watch, ApplyReply> PROMOTE = new Procedure<>("promote", Role.MIGRATE, Watch.class, ApplyReply.class);
+    Procedure<Promote, ApplyReply> PROMOTE = new Procedure<>("promote", Role.MIGRATE, Promote.class, ApplyReply.class);
 
     /** The number of the newest migration, or 0. */
     Procedure<Procedure.Empty, Watch> LATEST = new Procedure<>("latest", Role.READ, Procedure.Empty.class, Watch.class);
@@ -179,8 +179,23 @@ public interface MigrationApi {
 
     record Watch(long migration) {}
 
-    /** It grows whenever a migration is entered in the journal, swaps or ends. */
-    record Revision(long number) {}
+    /** @param after the revision that it follows. Without one, a late copy of it is not fenced */
+    record Promote(long migration, Optional<Long> after) {}
+
+    /**
+     * It changes whenever a request that was sent earlier must no longer take effect. Its lower half grows when a migration
+     * is entered in the journal, swaps or ends. The upper half changes with each refusal, and with the coordinator.
+     */
+    record Revision(long number) {
+        public static Revision of(long ofJournal, int fence) {
+            return new Revision((long) fence << Integer.SIZE | ofJournal);
+        }
+
+        /** A request that follows only this is valid until the journal moves on. */
+        public long ofJournal() {
+            return Integer.toUnsignedLong((int) number);
+        }
+    }
 
     /** The live graph, and what the migrations that have yet to swap would make of it. */
     record Prospect(Lineage live, Optional<Lineage> next, Optional<Impact> impact) {}

@@ -148,10 +148,13 @@ final class Applier {
 
     private int run(PreparedChange change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
         change.settings().checkSources(client);
+        String token = UUID.randomUUID().toString();
+        Optional<Tracker> tracker = change.tracker().get();
+        tracker.ifPresent(base -> base.sending(token, change.ownEdits().get()));
         try (var watching = new Watching(cluster)) {
             MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
                     change.request(),
-                    UUID.randomUUID().toString(),
+                    token,
                     author,
                     expected,
                     change.revert(),
@@ -159,23 +162,29 @@ final class Applier {
                     message.or(change::message),
                     commit.or(change.commit()::join),
                     noWait));
+            if (reply.migration().isEmpty()) {
+                tracker.ifPresent(base -> base.nothingBegan(token));
+            }
             if (reply.problem().isPresent()) {
                 return cluster.fail(reply.problem().get(), change.input());
             }
             return reply.migration()
-                    .map(begun -> Aftermath.of(begun.id(), () -> finish(change, begun, watching, client, cluster)))
+                    .map(begun ->
+                            Aftermath.of(begun.id(), () -> finish(change, token, begun, watching, client, cluster)))
                     .orElseGet(() -> finishWithoutMigration(change, client, cluster));
         }
     }
 
     private static int finish(
             PreparedChange change,
+            String token,
             MigrationReport begun,
             Watching watching,
             AdminClient client,
             ClusterOptions cluster) {
         Optional<Tracker> tracker = change.tracker().get();
-        tracker.ifPresent(base -> base.began(begun.id(), change.ownEdits().get()));
+        tracker.ifPresent(
+                base -> base.began(begun.id(), token, change.ownEdits().get()));
         MigrationReport outcome = watching.follow(begun, client);
         tracker.ifPresent(base -> base.ended(outcome));
         if (Exit.of(outcome) == Exit.DONE) {

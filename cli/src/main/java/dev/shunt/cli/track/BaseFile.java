@@ -31,7 +31,8 @@ public record BaseFile(Path path) {
         }
     }
 
-    public record Pending(long migration, List<DefinitionEdit> edits) {}
+    /** @param token that of its request, for as long as no reply has told the migration's number */
+    public record Pending(long migration, List<DefinitionEdit> edits, Optional<String> token) {}
 
     /** {@code file} is the graph's name if that is a single file, as a folder may hold several such graphs. */
     public static BaseFile of(Path folder, Optional<String> file, String graphId) {

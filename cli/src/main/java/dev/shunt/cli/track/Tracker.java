@@ -12,15 +12,18 @@ import dev.shunt.sql.text.GraphText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Keeps a folder's base up to date. The base takes an edit once that is live, and never takes anybody else's.
  *
- * <p>A command may end before its migration does, as with a hold or Ctrl-C. So each migration is first noted as pending, and
- * whichever command next finds it in the history settles it.
+ * <p>A command may end before its migration does, as with a hold or Ctrl-C. So each request is noted as pending before it is
+ * sent, and whichever command next finds its migration in the history settles it.
  */
 public record Tracker(BaseFile file, AdminClient client) {
+    private static final long NO_MIGRATION = 0;
+
     /** Empty if the folder has no base for this cluster. */
     public static Optional<Tracker> find(GraphInput input, AdminClient client) {
         return BaseFile.mayExistIn(input.folder())
@@ -35,26 +38,34 @@ public record Tracker(BaseFile file, AdminClient client) {
 
     /** The base, with what has become of its pending migrations. */
     public Contents settle() {
-        return file.update(base ->
-                base.pending().isEmpty() ? base : settle(base, client.history().migrations()));
+        return file.update(base -> base.pending().isEmpty() ? base : settleByHistory(base));
     }
 
-    public void began(long migration, List<DefinitionEdit> edits) {
-        file.update(base -> new Contents(
-                base.files(),
-                Stream.concat(
-                                base.pending().stream().filter(other -> other.migration() != migration),
-                                Stream.of(new Pending(migration, edits)))
-                        .toList(),
-                base.feeds()));
+    /** Planning can take seconds, and the migration begins whether or not its command is still there. */
+    public void sending(String token, List<DefinitionEdit> edits) {
+        if (file.exists() && !edits.isEmpty()) {
+            replace(_ -> false, Stream.of(new Pending(NO_MIGRATION, edits, Optional.of(token))));
+        }
+    }
+
+    /** For a request that was answered without a migration. */
+    public void nothingBegan(String token) {
+        if (file.exists()) {
+            replace(other -> other.token().equals(Optional.of(token)), Stream.empty());
+        }
+    }
+
+    public void began(long migration, String token, List<DefinitionEdit> edits) {
+        replace(
+                other -> other.migration() == migration || other.token().equals(Optional.of(token)),
+                Stream.of(new Pending(migration, edits, Optional.empty())));
     }
 
     public void ended(MigrationReport outcome) {
-        file.update(base -> settle(
-                base,
-                base.pending().size() == 1 && base.pending().getFirst().migration() == outcome.id()
-                        ? List.of(outcome)
-                        : client.history().migrations()));
+        file.update(
+                base -> base.pending().size() == 1 && base.pending().getFirst().migration() == outcome.id()
+                        ? settle(base, List.of(outcome))
+                        : settleByHistory(base));
     }
 
     /** For edits that the cluster had nothing to do for. */
@@ -66,6 +77,34 @@ public record Tracker(BaseFile file, AdminClient client) {
 
     public void declared(String feeds) {
         file.update(base -> new Contents(base.files(), base.pending(), Optional.of(feeds)));
+    }
+
+    private void replace(Predicate<Pending> old, Stream<Pending> added) {
+        file.update(base -> new Contents(
+                base.files(),
+                Stream.concat(base.pending().stream().filter(old.negate()), added)
+                        .toList(),
+                base.feeds()));
+    }
+
+    private Contents settleByHistory(Contents base) {
+        // A first base would take all the edits of a request that began nothing.
+        List<Pending> numbered = base.pending().stream()
+                .map(this::numbered)
+                .filter(pending ->
+                        pending.migration() != NO_MIGRATION || !base.files().isEmpty())
+                .toList();
+        return settle(
+                new Contents(base.files(), numbered, base.feeds()),
+                client.history().migrations());
+    }
+
+    /** A request that the cluster does not know is settled as a forgotten migration is, by what is live. */
+    private Pending numbered(Pending pending) {
+        return pending.token()
+                .flatMap(client::migrationOf)
+                .map(migration -> new Pending(migration.id(), pending.edits(), Optional.<String>empty()))
+                .orElse(pending);
     }
 
     private Contents settle(Contents base, List<MigrationReport> history) {

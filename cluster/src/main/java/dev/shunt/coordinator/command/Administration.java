@@ -96,7 +96,7 @@ public final class Administration {
         });
         serve(MigrationApi.WATCH, request -> migrations.watch(request.migration()));
         serve(MigrationApi.CANCEL, migrations::cancel);
-        serve(MigrationApi.PROMOTE, request -> migrations.promote(request.migration()));
+        serve(MigrationApi.PROMOTE, migrations::promote);
         serve(MigrationApi.PROSPECT, _ -> explanations.prospect());
         serve(MigrationApi.LINEAGE, _ -> explanations.lineage());
         serveAtOnce(MigrationApi.HISTORY, _ -> new MigrationApi.History(migrations.history()));
@@ -110,9 +110,7 @@ public final class Administration {
                 MigrationApi.EXPORT,
                 _ -> new MigrationApi.Sources(
                         Optional.of(term.state().journal().live().sources())));
-        serveAtOnce(
-                MigrationApi.REVISION,
-                _ -> new MigrationApi.Revision(term.state().journal().revision()));
+        serveAtOnce(MigrationApi.REVISION, _ -> migrations.fence().revision());
         serveAtOnce(
                 MigrationApi.GRAPH_ID,
                 _ -> new MigrationApi.GraphId(term.state().journal().graphId()));

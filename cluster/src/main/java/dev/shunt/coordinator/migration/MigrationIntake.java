@@ -53,13 +53,15 @@ public final class MigrationIntake {
         String fingerprint = fingerprintOf(request);
         Optional<ApplyReply> known = find(request, fingerprint, journal);
         if (known.isPresent()) {
-            return CompletableFuture.completedFuture(known.get());
+            return CompletableFuture.completedFuture(migrations.fence().answered(known.get()));
         }
-        if (!request.after().equals(Optional.of(journal.revision()))) {
-            return CompletableFuture.completedFuture(ApplyReply.askAgainAfter(journal.revision()));
+        RequestFence fence = migrations.fence();
+        if (request.after().filter(fence::admits).isEmpty()) {
+            return CompletableFuture.completedFuture(fence.askAgain());
         }
         CompletableFuture<ApplyReply> reply = starter.untilDecided(() -> attempt(request, fingerprint))
                 .thenComposeAsync(this::awaitBriefly, term.loop())
+                .thenApplyAsync(fence::answered, term.loop())
                 .whenCompleteAsync((_, _) -> underWay.remove(request.token()), term.loop());
         underWay.put(request.token(), reply);
         return reply;

@@ -38,6 +38,7 @@ public final class Migrations {
     private final LeaderTerm term;
 
     private final Generations generations;
+    private final RequestFence fence;
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
 
@@ -47,6 +48,7 @@ public final class Migrations {
     public Migrations(LeaderTerm term, Generations generations) {
         this.generations = generations;
         this.term = term;
+        fence = new RequestFence(term);
 
         log = new MigrationLog(term.state().journal());
     }
@@ -70,8 +72,13 @@ public final class Migrations {
                 .thenComposeAsync(_ -> watch(migration), term.loop());
     }
 
+    public RequestFence fence() {
+        return fence;
+    }
+
     /** The step is the same swap as any other, so it is void if the migration was cancelled or promoted meanwhile. */
-    public CompletableFuture<ApplyReply> promote(long migration) {
+    public CompletableFuture<ApplyReply> promote(MigrationApi.Promote request) {
+        long migration = request.migration();
         Optional<Migration> held = term.state()
                 .journal()
                 .running(migration)
@@ -79,6 +86,9 @@ public final class Migrations {
                 .map(RunningMigration::migration);
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
+        }
+        if (!request.after().map(fence::admits).orElse(true)) {
+            return CompletableFuture.completedFuture(fence.askAgain());
         }
         // During a large load the frontier stands still, and only twins show what has been written since.
         List<RowFailure> failures = term.ledger()
@@ -92,9 +102,9 @@ public final class Migrations {
                 .or(() -> held.get()
                         .obstacle(
                                 held.get().retakenChecks(term.state().journal().live()), failures))
-                .map(obstacle -> CompletableFuture.completedFuture(refusal(
+                .map(obstacle -> CompletableFuture.completedFuture(fence.answered(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
-                        migration, obstacle)))
+                        migration, obstacle))))
                 .orElseGet(() -> term.append(swap(migration))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));

@@ -166,7 +166,7 @@ public final class Operator {
 
     public CompletableFuture<ApplyReply> askToPromote(long migration) {
         audit.promoting(migration);
-        return run(MigrationApi.PROMOTE, new Watch(migration));
+        return run(MigrationApi.PROMOTE, new MigrationApi.Promote(migration, Optional.empty()));
     }
 
     public CompletableFuture<MembershipApi.AddReply> addNode(String endpoint, String host) {

@@ -42,7 +42,7 @@ final class Reverts {
 
     /** Without a number, it goes back one version. */
     Offer plan(MigrationApi.UndoRequest wanted, Database cluster) {
-        long revision = MigrationApi.REVISION.call(cluster, Procedure.NOTHING).number();
+        long revision = MigrationApi.REVISION.call(cluster, Procedure.NOTHING).ofJournal();
         MigrationApi.Undo undo = MigrationApi.UNDO.call(cluster, wanted);
         undo.problem().ifPresent(problem -> {
             throw new HttpRefusal(Status.CONFLICT, problem.message());
