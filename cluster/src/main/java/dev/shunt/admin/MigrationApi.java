@@ -14,6 +14,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.security.Role;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -180,6 +181,7 @@ public interface MigrationApi {
     record Watch(long migration) {}
 
     /** @param after the revision that it follows. Without one, a late copy of it is not fenced */
+    @Since(2)
     record Promote(long migration, Optional<Long> after) {}
 
     /**
