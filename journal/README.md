@@ -231,6 +231,9 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [W3: a CTE hid the table that a dbt model read](bug-cte-hides-a-dbt-relation.md)
 - [W4, W12, W13, W14: a Kafka source's table was wrong](bug-kafka-source-goes-wrong.md)
 - [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
+- [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
+- [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)
+- [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
 - [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
 - [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)

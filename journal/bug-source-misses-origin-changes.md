@@ -42,5 +42,7 @@ A table whose position lacks them is copied again, so each is once after the upg
 `OriginChangesTest` has each. **Cost.** A copy after any change of type but between `VARCHAR` and `TEXT`, and after a `TRUNCATE` that a change to a
 column follows before the source has looked. A source that is behind holds its backlog in one transaction if a new partition lies in it.
 
+[More was found later](bug-source-misreads-the-catalog.md).
+
 **The new fields at feature level 1.** A cluster with nodes of `40f579d` and of this release passed a source back and forth. The older nodes skip the
 fields and drop them, so each move to a newer coordinator costs a copy. To hold them back would leave these bugs in force until the level is raised.

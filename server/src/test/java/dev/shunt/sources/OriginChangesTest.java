@@ -4,6 +4,8 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes at a PostgreSQL origin that its stream does not tell of. In the tables of cases, {@code /} ends a transaction. */
 @Tag("long")
@@ -24,6 +27,15 @@ class OriginChangesTest {
             CREATE TYPE state AS ENUM ('open', 'done'); CREATE TYPE pair AS (a INT); CREATE DOMAIN states AS state[];
             """;
     private static final String NEW_PARTITION = "CREATE TABLE p1 PARTITION OF t FOR VALUES FROM (100) TO (200)";
+
+    private static final String LEAF = """
+            CREATE TABLE r (id INT PRIMARY KEY, v INT) PARTITION BY RANGE (id);
+            CREATE TABLE m PARTITION OF r DEFAULT PARTITION BY RANGE (id);
+            CREATE TABLE t PARTITION OF m DEFAULT; INSERT INTO t VALUES (1, 1), (2, 2);
+            """;
+
+    private static final String NARROW =
+            COMMON + "CREATE TABLE t (id INT PRIMARY KEY, o INT); INSERT INTO t VALUES (1)";
 
     private enum Table {
         PLAIN("CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL); INSERT INTO t VALUES (1, 1), (2, 2)"),
@@ -81,6 +93,15 @@ class OriginChangesTest {
             PARTED    | %s / INSERT INTO t VALUES (101, 1) / DROP TABLE p1
             PARTED    | %s / INSERT INTO t VALUES (101, 1) / ALTER TABLE t DETACH PARTITION p1
             PARTED    | ALTER TABLE t DETACH PARTITION p0 / DELETE FROM p0 WHERE id = 1 / ALTER TABLE t ATTACH PARTITION p0 DEFAULT
+            PARTED    | CREATE TABLE p1 (LIKE t, raw TEXT); INSERT INTO p1 VALUES (101, 1) / ALTER TABLE p1 DROP raw; ALTER TABLE t ATTACH PARTITION p1 DEFAULT
+            PARTED    | CREATE TABLE p1 (LIKE t, raw TEXT); INSERT INTO p1 VALUES (101, 1); ALTER TABLE p1 DROP raw; ALTER TABLE t ATTACH PARTITION p1 DEFAULT
+            PARTED    | CREATE TABLE p1 (LIKE t); INSERT INTO p1 VALUES (101, 1); ALTER TABLE t ATTACH PARTITION p1 DEFAULT / BEGIN; ALTER TABLE p1 ALTER v SET STATISTICS 5; ROLLBACK
+            PARTED    | CREATE TABLE p1 (LIKE t); INSERT INTO p1 VALUES (101, 1) / ALTER TABLE t ATTACH PARTITION p1 DEFAULT / BEGIN; CREATE TABLE x (i SERIAL PRIMARY KEY, j TEXT UNIQUE); ALTER TABLE t DETACH PARTITION p1; ROLLBACK
+            PLAIN     | TRUNCATE t; ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (7, 7); ALTER TABLE t SET LOGGED
+            PLAIN     | TRUNCATE t; INSERT INTO t VALUES (7, 7); ALTER TABLE t SET UNLOGGED; DELETE FROM t; ALTER TABLE t SET LOGGED
+            NESTED    | TRUNCATE t; ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (7, '{}'); ALTER TABLE t SET LOGGED; CLUSTER t USING t_pkey
+            PARTED    | TRUNCATE t; ALTER TABLE p0 SET UNLOGGED; INSERT INTO t VALUES (7, 7); ALTER TABLE p0 SET LOGGED
+            PLAIN     | CREATE TABLE r (LIKE t) PARTITION BY RANGE (id); ALTER TABLE r ATTACH PARTITION t DEFAULT / INSERT INTO t VALUES (7, 7) / ALTER TABLE r DETACH PARTITION t
             """)
     void whatChangesRowsDuringAnOutageHasTheTableCopiedAgain(Table table, String changes) throws SQLException {
         try (FollowedServer server = follow(table)) {
@@ -89,6 +110,64 @@ class OriginChangesTest {
             server.declare("t", "u");
             server.catchUp();
             server.awaitSame("t");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            r                                   | ALTER TABLE m DETACH PARTITION t; DELETE FROM t WHERE id = 1; ALTER TABLE m ATTACH PARTITION t DEFAULT
+            r                                   | ALTER TABLE r DETACH PARTITION m / DELETE FROM t WHERE id = 1 / ALTER TABLE r ATTACH PARTITION m DEFAULT
+            t WITH (publish_via_partition_root) | ALTER PUBLICATION shunt ADD TABLE r / DELETE FROM t WHERE id = 1 / ALTER PUBLICATION shunt DROP TABLE r
+            """)
+    void aPartitionThatWasNotPublishedAsItselfForAWhileIsCopiedAgain(String published, String changes)
+            throws SQLException {
+        try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE " + published)) {
+            server.follow("t");
+            server.pause();
+            server.execute(changes.split("/", -1));
+            server.declare("t");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("2 2");
+        }
+    }
+
+    @Test
+    void aPartitionIsNotCopiedForWhatHappensBesideIt() throws SQLException {
+        try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE r")) {
+            server.follow("t");
+            server.execute(
+                    "CREATE TABLE p1 PARTITION OF m FOR VALUES FROM (100) TO (200)",
+                    "ALTER TABLE r ALTER id SET STATISTICS 5",
+                    "INSERT INTO r VALUES (3, 3), (101, 1)",
+                    "ALTER TABLE m DETACH PARTITION p1");
+            server.catchUp();
+            server.awaitSame("t");
+            assertThat(server.status().changes()).isEqualTo(3);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PLAIN, 2", "NESTED, 1"})
+    void aTruncationAndALoadInOneTransactionNeedNoCopy(Table table, int rows) throws SQLException {
+        try (FollowedServer server = follow(table)) {
+            server.execute("CREATE TEMP TABLE kept AS TABLE t", "TRUNCATE t; INSERT INTO t TABLE kept; DELETE FROM t");
+            server.catchUp();
+            // Each row was copied, truncated, inserted and deleted.
+            assertThat(server.status().changes()).isEqualTo(4L * rows);
+        }
+    }
+
+    @Test
+    void anUnloggedLoadIsNoticedThoughTheTableIsThenMoved() throws IOException, SQLException {
+        try (Postgres own = Postgres.ofItsOwn();
+                var server = new FollowedServer(own, HERE, COMMON + Table.PLAIN.sql)) {
+            server.execute("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE far LOCATION ''");
+            server.follow("t");
+            server.execute("""
+                    TRUNCATE t; ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (7, 7); ALTER TABLE t SET LOGGED;
+                    ALTER TABLE t SET TABLESPACE far; ALTER INDEX t_pkey SET TABLESPACE far""");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("7 7");
         }
     }
 
@@ -194,6 +273,34 @@ class OriginChangesTest {
             server.catchUp();
             assertThat(server.rows("t")).containsExactly("1 4");
             assertThat(server.status().changes()).isEqualTo(4);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
+                "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO x; ALTER TABLE t ADD v INT",
+                "ALTER TABLE t ADD x INT; UPDATE t SET x = 7; ALTER TABLE t RENAME x TO v; ALTER TABLE t ADD x INT",
+                "ALTER TABLE t DROP o, ADD o INT; UPDATE t SET o = 7; ALTER TABLE t RENAME o TO v"
+            })
+    void aNewColumnHasNoValuesOfAnotherThatHadItsName(String changes) throws SQLException {
+        try (var server = new FollowedServer(HERE, NARROW)) {
+            server.follow("t");
+            server.execute(changes);
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(server.query("SELECT id, v FROM t"));
+        }
+    }
+
+    @Test
+    void columnsThatTheServerGainsTogetherNeedNoCopy() throws SQLException {
+        try (var server = new FollowedServer(HERE, NARROW)) {
+            server.follow("t");
+            server.execute("ALTER TABLE t ADD x INT, ADD v INT; UPDATE t SET v = 7; ALTER TABLE t ADD y INT");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 7");
+            assertThat(server.status().changes()).isEqualTo(2);
         }
     }
 

@@ -40,6 +40,18 @@ class PostgresSourceTest {
             CREATE PUBLICATION shunt FOR TABLE t WHERE (id > 0)""";
 
     @Test
+    void aTimeWithAZoneBecomesUtc() throws SQLException {
+        try (var server = new FollowedServer("CREATE TABLE t (id INT PRIMARY KEY, v TIME, w TIME[]);", """
+                CREATE TABLE t (id INT PRIMARY KEY, v TIMETZ, w TIMETZ[]); CREATE PUBLICATION shunt FOR TABLE t;
+                INSERT INTO t VALUES (1, '10:00+02', '{01:00+05:30}')""")) {
+            server.follow("t");
+            server.execute("INSERT INTO t VALUES (2, '22:00-05', '{10:00+00}')");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 08:00:00 {19:30:00}", "2 03:00:00 {10:00:00}");
+        }
+    }
+
+    @Test
     void itDoesNotStreamUntilItsCopyCanBeRead() throws SQLException {
         try (var server = new FollowedServer(TABLES, FILLED)) {
             server.declare("t");

@@ -100,12 +100,31 @@ final class DateTimeText {
     }
 
     static Time parseTime(String text) {
+        return new Time(time(timeFields(text), text));
+    }
+
+    /** A zone whose offset depends on the day is refused. */
+    static Time parseTimeIntoUtc(String text) {
+        Matcher fields = timeFields(text);
+        long micros = time(fields, text);
+        Optional<Zone> zone = zone(fields, text);
+        if (zone.isEmpty()) {
+            return new Time(micros);
+        }
+        if (!zone.get().isFixed()) {
+            throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, "time with time zone", text);
+        }
+        int offset = zone.get().offsetAt(new ZonedTimestamp(0));
+        return new Time(Math.floorMod(micros - offset * MICROS_PER_SECOND, Gregorian.MICROS_PER_DAY));
+    }
+
+    private static Matcher timeFields(String text) {
         Matcher fields =
                 TIME_ALONE.matcher(withColons(COMPACT_ALONE, text.trim().toLowerCase(Locale.ROOT)));
         if (!fields.matches() || !knowsZone(fields)) {
             throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, "time", text);
         }
-        return new Time(time(fields, text));
+        return fields;
     }
 
     static String format(Date date) {

@@ -17,6 +17,19 @@ public final class ValueText {
         return text == null ? null : type.kind().descriptor().read(text, type, zone);
     }
 
+    /** As above, but a type without a zone does not ignore the text's: the value becomes UTC. */
+    public static Object parseIntoUtc(String text, Type type) {
+        if (text == null) {
+            return null;
+        }
+        return switch (type.kind()) {
+            case TIME -> Times.round(DateTimeText.parseTimeIntoUtc(text), type);
+            case TIMESTAMP -> Times.round(Zone.UTC.toLocal(DateTimeText.parseZoned(text, Zone.UTC)), type);
+            case TIME_ARRAY, TIMESTAMP_ARRAY -> ArrayText.parse(text, item -> parseIntoUtc(item, type.element()));
+            default -> parse(text, type);
+        };
+    }
+
     /** As below, in UTC. */
     public static String format(Object value) {
         return format(value, Zone.UTC);

@@ -68,14 +68,11 @@ final class FieldDecoder {
         }
     }
 
-    /** An instant with a zone becomes UTC, as it does from a PostgreSQL source. */
     private static Object parse(String text, Type type) {
         require(
                 text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
                 "it has half of a surrogate pair, which is no character");
-        return type.kind() == Type.Kind.TIMESTAMP
-                ? ValueText.parse(ValueText.format(ValueText.parse(text, Type.TIMESTAMPTZ)), type)
-                : ValueText.parse(text, type);
+        return ValueText.parseIntoUtc(text, type);
     }
 
     private static String described(JsonNode value, JsonNode schema) {

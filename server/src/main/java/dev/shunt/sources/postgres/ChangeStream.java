@@ -28,6 +28,9 @@ final class ChangeStream {
     private final GapWatch gaps;
 
     private Position position;
+    /** The beginning of a transaction that the server's queries cannot see yet. */
+    private Optional<PgOutputMessage> deferred = Optional.empty();
+
     private long lastTickAt = System.nanoTime() - TICK.toNanos();
     private boolean hasCommitted;
     private State reported = State.STARTING;
@@ -119,11 +122,11 @@ final class ChangeStream {
                 Optional.of(Math.max(0, end - position.lsn())));
     }
 
-    /** False if no message was waiting. */
+    /** False if no message was ready. */
     private boolean take(SlotStream stream) throws SQLException {
         Optional<PgOutputMessage> message;
         try {
-            message = stream.poll();
+            message = deferred.isPresent() ? deferred : stream.poll();
         } catch (Halt halt) {
             throw commitBefore(halt, stream);
         }
@@ -140,6 +143,11 @@ final class ChangeStream {
             changes.heardOf(begin.commitLsn());
             commit(stream);
         }
+        if (message.get() instanceof PgOutputMessage.Begin begin && !gaps.admits(begin.transaction())) {
+            deferred = message;
+            return false;
+        }
+        deferred = Optional.empty();
         try {
             changes.apply(message.get());
         } catch (Halt halt) {

@@ -5,6 +5,7 @@ import dev.shunt.sources.postgres.Position.Copy;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ final class Changes {
     private final Map<Long, Table> tables = new HashMap<>();
     /** By table, the columns of a description that no followed change has used yet. */
     private final Map<Long, List<String>> unusedLayouts = new HashMap<>();
+
+    /** By table, the followed ones that are its partitions. */
+    private final Map<Long, List<Target>> descendants = new HashMap<>();
 
     private final GapWatch gaps;
     private final ResumeCheck resume;
@@ -50,6 +54,14 @@ final class Changes {
         this.origins = origins;
         start = position;
         appliedUpTo = position.lsn();
+        for (Origin origin : origins) {
+            for (long table :
+                    position.copyOf(origin.target()).coverage().lineage().keySet()) {
+                if (table != origin.oid()) {
+                    descendants.computeIfAbsent(table, _ -> new ArrayList<>()).add(origin.target());
+                }
+            }
+        }
     }
 
     boolean inTransaction() {
@@ -116,6 +128,7 @@ final class Changes {
                 change(oid, "delete", old, table -> sink.add(table.target.delete(table.layout.key(old))));
             case PgOutputMessage.Truncate(List<Long> oids) -> {
                 described = Optional.empty();
+                oids.forEach(this::requireNoAncestor);
                 oids.forEach(oid -> followed(oid).ifPresent(table -> {
                     sink.truncate(table.target);
                     gaps.truncated(oid, current.transaction());
@@ -144,7 +157,19 @@ final class Changes {
                 .filter(table -> current.commitLsn() >= Math.max(start.lsn(), table.copiedAt));
     }
 
+    /** An ancestor that was in the publication for a while leaves no trace in the catalog. */
+    private void requireNoAncestor(long oid) {
+        for (Target target : descendants.getOrDefault(oid, List.of())) {
+            if (current.commitLsn()
+                    >= Math.max(start.lsn(), start.copyOf(target).lsn().orElseThrow())) {
+                throw new CopyNeeded(
+                        target, "the server has sent its changes as those of a table that it is a part of");
+            }
+        }
+    }
+
     private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
+        requireNoAncestor(oid);
         changeNumber++;
         Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
         described = Optional.empty();

@@ -2,6 +2,8 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.value.Since;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,15 +30,21 @@ record Coverage(
      * @param key the constraint or index that keeps the key unique; empty if there is none
      * @param attachments for each partition, the transaction that made it one
      * @param types for each column that is not text, a digest of its type, with the labels and fields that this holds
+     * @param lineage for the table and each that it is a partition of, the transactions that last wrote the rows of its
+     *     columns. To attach or detach a table writes them all. Without it the table is copied again.
      */
-    record Structure(String key, Map<Long, Long> attachments, Map<String, String> types) {}
+    record Structure(
+            String key,
+            Map<Long, Long> attachments,
+            Map<String, String> types,
+            @Since(2) Optional<Map<Long, List<Long>>> lineage) {}
 
     /**
      * How the catalog stood at one time.
      *
      * @param hasItsName whether the name in the declaration is still this table's
      * @param unsent the partitions with rows that the stream does not bring: they came with them, or have no log
-     * @param writers for each of the files, the transaction that made it, unless a column was altered then or later
+     * @param writers for each of the files, the transaction whose TRUNCATE made it, if the catalog shows that one did
      * @param defaulted the columns that were added with a value for the rows that were there
      */
     record Reading(
@@ -49,6 +57,10 @@ record Coverage(
 
     Map<Long, Long> attachments() {
         return structure.map(Structure::attachments).orElse(Map.of());
+    }
+
+    Map<Long, List<Long>> lineage() {
+        return structure.flatMap(Structure::lineage).orElse(Map.of());
     }
 
     /** What has happened since to what the server publishes, if anything. Only a person can say whether that was meant. */
@@ -65,11 +77,20 @@ record Coverage(
     boolean hasSameStructureAs(Reading later) {
         return later.hasItsName
                 && later.unsent.isEmpty()
+                && hasSameLineageAs(later.coverage)
                 && structure.map(Structure::key).equals(later.coverage.structure.map(Structure::key))
                 && later.coverage
                         .attachments()
                         .entrySet()
                         .containsAll(attachments().entrySet());
+    }
+
+    /** False if the table or an ancestor was attached or detached, which decides whether and as what its changes are sent. */
+    private boolean hasSameLineageAs(Coverage later) {
+        return lineage().keySet().equals(later.lineage().keySet())
+                && lineage().entrySet().stream()
+                        .noneMatch(table -> Collections.disjoint(
+                                table.getValue(), later.lineage().get(table.getKey())));
     }
 
     /**

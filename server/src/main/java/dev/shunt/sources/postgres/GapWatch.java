@@ -13,7 +13,7 @@ import java.util.Set;
 
 /**
  * Compares each table's {@link Coverage} with the server's catalog, before the stream's transactions are committed. If the
- * catalog is unchanged after they were sent, nothing unannounced lies among them.
+ * catalog is unchanged after they became visible there, nothing unannounced lies among them.
  *
  * <p>The catalog is ahead of the stream, and may show a TRUNCATE or a column that the stream has yet to bring. Such a reading
  * is judged when the stream has reached its place, and nothing is committed until then.
@@ -45,6 +45,10 @@ final class GapWatch {
     private final Map<Long, Map<String, Integer>> formerColumns = new HashMap<>();
 
     private Optional<Readings> waiting = Optional.empty();
+    private Optional<VisibleTransactions> visible = Optional.empty();
+    /** Whether the stream may have brought a transaction that the last look could not see. */
+    private boolean isOutdated;
+
     private long checkedUpTo = -1;
     private long restsUntil = System.nanoTime();
 
@@ -54,6 +58,16 @@ final class GapWatch {
         for (Origin origin : origins) {
             truncations.put(origin.oid(), new ArrayDeque<>());
         }
+    }
+
+    /** False while the catalog would not show what this transaction has done to it. The stream must then wait before it. */
+    boolean admits(long transaction) throws SQLException {
+        if (visible.isPresent() && visible.get().contains(transaction)) {
+            return true;
+        }
+        visible = Optional.of(VisibleTransactions.now(server));
+        isOutdated = true;
+        return visible.get().contains(transaction) || VisibleTransactions.mayWaitForSource(server);
     }
 
     void truncated(long table, long transaction) {
@@ -88,10 +102,13 @@ final class GapWatch {
      * cannot be told before the stream has reached the place that is {@link #awaited}.
      */
     Optional<Position> review(Position position) throws SQLException {
+        waiting = waiting.filter(readings -> !isOutdated || readings.lsn > position.lsn());
         if (waiting.isEmpty()) {
-            if (position.lsn() <= checkedUpTo && written.isEmpty() && layouts.isEmpty()) {
+            // At the end of the log it looks again: a change that sends nothing may have become visible since.
+            if (position.lsn() < checkedUpTo && !isOutdated && written.isEmpty() && layouts.isEmpty()) {
                 return Optional.of(position);
             }
+            isOutdated = false;
             long start = System.nanoTime();
             long end = server.endOfLog();
             Map<Origin, Coverage.Reading> tables = read(position);
@@ -129,6 +146,7 @@ final class GapWatch {
         Map<Origin, Coverage.Reading> before = first;
         for (int readings = 1; readings < MOST_READINGS; readings++) {
             long end = server.endOfLog();
+            visible = Optional.of(VisibleTransactions.now(server));
             Map<Origin, Coverage.Reading> after = read(position);
             if (after.equals(before)) {
                 return new Readings(after, end);
@@ -161,6 +179,7 @@ final class GapWatch {
             }
             boolean sameRows = hasSameFiles(position, origin, reading)
                     && keptItsNames(origin, earlier, reading.coverage())
+                    && (!gainsColumn(position, origin, reading) || grewInOrder(origin, earlier, reading.coverage()))
                     && written.stream()
                             .filter(write -> write.table == origin.oid())
                             .allMatch(write -> isKept(write, earlier, reading));
@@ -182,6 +201,21 @@ final class GapWatch {
                 .filter(layout -> layout.table == origin.oid())
                 .allMatch(layout -> isInOrder(layout.columns, later.columns(), former)
                         || isInOrder(layout.columns, former, later.columns()));
+    }
+
+    /**
+     * False if the stream may have brought a new column under another's name, as when one is dropped and added again. Rows
+     * must have had the first few of the new columns, under the names that these have now.
+     */
+    private boolean grewInOrder(Origin origin, Coverage earlier, Coverage later) {
+        int known = earlier.columns().values().stream().reduce(0, Math::max);
+        return layouts.stream().filter(layout -> layout.table == origin.oid()).allMatch(layout -> {
+            List<Integer> added = layout.columns.stream()
+                    .map(column -> later.columns().getOrDefault(column, Integer.MAX_VALUE))
+                    .filter(number -> number > known)
+                    .toList();
+            return added.stream().allMatch(number -> number <= known + added.size());
+        });
     }
 
     private static boolean isInOrder(List<String> columns, Map<String, Integer> numbers, Map<String, Integer> others) {

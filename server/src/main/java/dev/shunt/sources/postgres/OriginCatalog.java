@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +22,10 @@ record OriginCatalog(Connection connection, String publication) {
             SELECT concat_ws(' ', p.oid, p.xmin,
                 (SELECT string_agg(r.oid::text, ',' ORDER BY r.oid) FROM pg_publication_rel r
                  WHERE prpubid = p.oid AND prrelid IN (TABLE line)), %s),
-                c.oid = to_regclass(?), concat((%s))
+                c.oid = to_regclass(?), concat((%s)),
+                (SELECT string_agg(DISTINCT attrelid || '/' || a.xmin, ',') FROM line JOIN pg_class l USING (oid)
+                 JOIN pg_attribute a ON attrelid = l.oid AND attnum > 0 AND NOT attisdropped
+                 WHERE l.oid = c.oid OR l.relkind = 'p')
             FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p'
               AND c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))""";
 
@@ -37,21 +42,37 @@ record OriginCatalog(Connection connection, String publication) {
             WHERE indrelid = c.oid AND\s""" + Origin.IS_IDENTITY;
 
     /**
-     * A table that was attached may have brought rows along. Attaching writes the rows of all its columns anew, whereas
-     * one that was created as a partition has some from an earlier command of the same transaction.
+     * Whether the partition of {@code i} was created as one. A table that was attached may have brought rows along. Attaching
+     * writes the rows of all its live columns anew, whereas one that was created has some from an earlier command of the same
+     * transaction. An attempt to change a row, even one that is rolled back, overwrites the number of its command.
      */
+    private static final String WAS_CREATED = """
+            i.xmax = 0 AND EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid AND attnum < 0 AND a.xmin = i.xmin)
+            AND EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid AND attnum > 0 AND NOT attisdropped
+                AND a.xmax = 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint)""";
+
+    /**
+     * Whether TRUNCATE made the file of {@code c}. It gives the next numbers to the files of the table's large values and
+     * indexes. A rewrite, as by SET LOGGED, first spends two on the types of a transient table. Other connections take
+     * numbers too, which can only make a truncation seem a rewrite. A move to another tablespace spends none, but keeps the
+     * count of pages that a rewrite has left.
+     */
+    private static final String WAS_TRUNCATED = """
+            relfilenode <> oid AND (relpages = 0 OR NOT EXISTS (SELECT FROM pg_tablespace s WHERE s.oid >= 16384))
+            AND (SELECT min(part.relfilenode::bigint) - c.relfilenode::bigint FROM pg_class part
+                WHERE part.oid = ANY (ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid) || c.reltoastrelid))
+                BETWEEN 1 AND 2
+            AND NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0
+                AND age(a.xmin) BETWEEN 0 AND age(c.xmin))""";
+
     private static final String PARTITIONS = """
             WITH RECURSIVE tree AS (SELECT ?::oid AS oid, false AS attached, NULL::text AS attachment
-                UNION ALL SELECT inhrelid, attached OR NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid
-                    AND attnum > 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint), i.xmin::text
+                UNION ALL SELECT inhrelid, attached OR NOT (%s), i.xmin::text
                 FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition)
-            SELECT oid, attachment, CASE WHEN relkind = 'r' THEN relfilenode END,
-                CASE WHEN NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0
-                    AND age(a.xmin) BETWEEN 0 AND age(c.xmin))
-                    THEN c.xmin END,
+            SELECT oid, attachment, CASE WHEN relkind = 'r' THEN relfilenode END, CASE WHEN %s THEN c.xmin END,
                 CASE WHEN relkind = 'p' THEN false WHEN relkind <> 'r' OR relpersistence <> 'p' THEN true
                     WHEN attached AND oid <> ALL (?::oid[]) THEN pg_relation_size(oid) > 0 END
-            FROM tree JOIN pg_class c USING (oid)""";
+            FROM tree JOIN pg_class c USING (oid)""".formatted(WAS_CREATED, WAS_TRUNCATED);
 
     /**
      * Arrays, domains, composites and ranges may all hold an enum. The server's own types have numbers below 16384. Some
@@ -77,7 +98,7 @@ record OriginCatalog(Connection connection, String publication) {
         String schemas = connection.getMetaData().getDatabaseMajorVersion() >= 15 ? SCHEMAS : "NULL";
         List<String[]> published =
                 Server.query(connection, MEMBERSHIP.formatted(schemas, KEY), table, name, publication, table);
-        String[] root = published.isEmpty() ? new String[] {"", "f", ""} : published.getFirst();
+        String[] root = published.isEmpty() ? new String[] {"", "f", "", ""} : published.getFirst();
 
         var attachments = new TreeMap<Long, Long>();
         var files = new TreeMap<Long, Long>();
@@ -108,13 +129,23 @@ record OriginCatalog(Connection connection, String publication) {
                         UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
             }
         }
-        var structure = new Coverage.Structure(root[2], attachments, types);
+        var structure = new Coverage.Structure(root[2], attachments, types, Optional.of(lineage(root[3])));
         return new Coverage.Reading(
                 new Coverage(root[0], files, numbers, Optional.of(structure)),
                 "t".equals(root[1]),
                 unsent,
                 writers,
                 defaulted);
+    }
+
+    private static Map<Long, List<Long>> lineage(String pairs) {
+        var lineage = new TreeMap<Long, List<Long>>();
+        for (String pair : pairs.isEmpty() ? new String[0] : pairs.split(",", -1)) {
+            String[] numbers = pair.split("/", -1);
+            lineage.computeIfAbsent(Long.valueOf(numbers[0]), _ -> new ArrayList<>())
+                    .add(Long.valueOf(numbers[1]));
+        }
+        return lineage;
     }
 
     private static Optional<Long> number(String text) {

@@ -72,7 +72,7 @@ public final class Target {
     /** From PostgreSQL's text, or null. */
     public Object parse(int column, String text) {
         try {
-            return ValueText.parse(text, columns().get(column).type());
+            return ValueText.parseIntoUtc(text, columns().get(column).type());
         } catch (SqlException e) {
             throw new Unreadable(columns().get(column), e.getMessage());
         }

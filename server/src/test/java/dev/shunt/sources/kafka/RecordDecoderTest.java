@@ -45,6 +45,11 @@ class RecordDecoderTest {
             TIMESTAMP | io.debezium.time.NanoTimestamp          | 1709254923456789000           | 2024-03-01 01:02:03.456789
             TIMESTAMP | io.debezium.time.ZonedTimestamp         | "2024-03-01T01:02:03.5+02:00" | 2024-02-29 23:02:03.5
             TIMESTAMP | io.debezium.time.IsoTimestamp           | "2024-03-01T01:02:03Z"        | 2024-03-01 01:02:03
+            TIME      | none                                    | "01:00:00.5+02:30"            | 22:30:00.5
+            TIME      | io.debezium.time.ZonedTime              | "08:00:00Z"                   | 08:00:00
+            TIME      | none                                    | "24:00"                       | 24:00:00
+            TIME_ARRAY | none                                   | "{10:00-05,NULL}"             | {15:00:00,NULL}
+            TIMESTAMP_ARRAY | none                              | "{2024-03-01T01:00+02}"       | {"2024-02-29 23:00:00"}
             DATE      | io.debezium.time.IsoDate                | "2024-03-01Z"                 | 2024-03-01
             INTERVAL  | io.debezium.time.MicroDuration          | 90500000                      | 00:01:30.5
             INTERVAL  | io.debezium.time.Interval               | "P1Y2M3DT4H5M6.78S"           | 1 year 2 mons 3 days 04:05:06.78

@@ -1,0 +1,21 @@
+# A PostgreSQL source committed a transaction that its origin's catalog did not show yet
+
+**How it showed.** A tester of the connectors paused the origin's synchronous standby, and ran `TRUNCATE` on a partition and an `INSERT` in one transaction.
+The old and the new rows were seen together, in state `streaming`, until 11 s after the commit had returned.
+
+**Cause.** The server streams a transaction once its commit is on disk, but its queries see it only when the standby has answered. `GapWatch` read the old
+catalog, and took that to hold up to the end of the log. So it did not look again until the log moved, which on a quiet server can take minutes.
+
+**Fix.** The stream waits before a transaction until a snapshot of the server has it (`VisibleTransactions`). A reading of the catalog counts only for the
+transactions of a snapshot from before it. One that sends nothing cannot be waited for, so a source at the end of the log looks again with each commit, at least every 5 s.
+
+**Test.** `SynchronousOriginTest`.
+
+**Cost.** A source that has caught up makes one more query for each transaction, or for each run of them that has come meanwhile. An idle one reads the catalog
+every 5 s. While the standby stalls, the source lags, and says so.
+
+## What is left
+If `synchronous_standby_names` has `*` or `shunt`, the server may be waiting for the source itself. It then shows the transaction only after the source has confirmed it,
+and the source confirms only what it has committed. To wait would hang the origin's writers for good. To confirm without committing would give up the position, and the copy
+that this needs waits for those same writers. So the source does not wait, unless `pg_stat_replication` shows it that another standby is chosen. The mix then lasts until its next look after
+the transaction has ended. `SynchronousOriginTest` shows it, and that such a server is answered.

@@ -1,0 +1,25 @@
+# A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`
+
+**How it showed.** A tester of the connectors found four ways in which a table differed from its origin for good, while its source said `streaming`.
+None needs a fault. Those marked * were found beside them, while they were mended.
+
+**Cause.** The [watch on the catalog](bug-source-misses-origin-changes.md) took too little for proof that the stream had brought everything.
+
+| At the origin | What was taken for proof | Fix |
+|---|---|---|
+| A table with rows lost a column and was attached, in one transaction. *An `ALTER TABLE` was rolled back after an attach | A column's row from an earlier command of the transaction meant that the partition was created empty. But attaching leaves dropped columns alone, and a rollback overwrites a command's number | Only live columns count, only rows that nobody has tried to change, and only if that transaction made the table |
+| `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED`, in one transaction | A streamed truncation explained any file of its transaction | The file must have been made by `TRUNCATE`; see below |
+| A followed partition was detached, changed and attached again. *So was its parent. *A plain table was a partition for a while | Nothing was noted of the table's own place | `Coverage` has the transactions that wrote the columns of the table and of each ancestor. Attaching writes all of them, so one must remain |
+| *An ancestor was in the publication for a while, and changes were sent as its own | The catalog keeps no trace | A change to an ancestor in the stream has the table copied |
+| A column was added, filled, dropped and added again. *Or renamed, and its name used again | A new column with no default was NULL wherever the stream had not said otherwise | The stream's rows must have had the first few of the new columns, under their present names |
+
+**Telling a truncation from a rewrite.** Both leave a new file and the same `xmin`. But files are numbered from the counter of OIDs. `TRUNCATE` gives the next
+number to the table's TOAST table or first index, whereas a rewrite spends two on the types of its transient table. So a distance of one or two proves a truncation.
+Other connections can only widen it. `SET TABLESPACE` spends none, so where there is a tablespace to move to, `relpages` must be 0 too, as no rewrite with rows leaves it.
+To count the rows instead would cost a scan, and miss an update.
+
+**Tests.** `OriginChangesTest` has each case, and also those that must still cost no copy: a `TRUNCATE` with a load, a new partition, several new columns.
+
+**Cost.** The position has one more field, which older releases skip. A table whose position lacks it is copied once, which also mends those that these bugs left wrong.
+A `TRUNCATE` costs a copy if two other OIDs are taken in that instant, or if the table is reindexed before the source has looked. So does an edit of all
+columns at once, and a new shared column beside one that is dropped.

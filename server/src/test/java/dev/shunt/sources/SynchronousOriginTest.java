@@ -1,0 +1,114 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An origin whose commits wait for a standby. They are in its log, and so in the stream, before its queries see them. */
+@Tag("long")
+class SynchronousOriginTest {
+    private static final String REPLACE = "TRUNCATE p0; INSERT INTO t VALUES (2, 2)";
+
+    private Postgres postgres;
+    private FollowedServer server;
+    private FutureTask<Boolean> commit;
+
+    @BeforeEach
+    void follow() throws IOException, SQLException {
+        postgres = Postgres.ofItsOwn();
+        server = new FollowedServer(postgres, "CREATE TABLE t (id INT PRIMARY KEY, v INT);", """
+                CREATE TABLE t (id INT PRIMARY KEY, v INT) PARTITION BY RANGE (id);
+                CREATE TABLE p0 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1);
+                CREATE PUBLICATION shunt FOR TABLE t WITH (publish_via_partition_root);
+                SET synchronous_commit = local""");
+        server.follow("t");
+    }
+
+    @AfterEach
+    void stop() throws SQLException {
+        try {
+            server.close();
+        } finally {
+            postgres.close();
+        }
+    }
+
+    @Test
+    void aTransactionLandsOnlyOnceItsChangesToTheCatalogCanBeSeen() throws ExecutionException, InterruptedException {
+        stall("absent", REPLACE);
+        // Nothing is to happen, so there is nothing to wait for.
+        Thread.sleep(3000);
+        assertThat(server.rows("t")).containsExactly("1 1");
+        release();
+        server.awaitSame("t");
+    }
+
+    @Test
+    void aChangeThatSendsNothingIsFoundThoughTheLogIsQuietWhenItEnds() throws ExecutionException, InterruptedException {
+        server.execute("ALTER SYSTEM SET autovacuum = off");
+        stall("absent", "TRUNCATE p0");
+        // The server logs its running transactions within 15 s of a write, and then not again.
+        Thread.sleep(17_000);
+        release();
+        server.awaitSame("t");
+    }
+
+    @Test
+    void aServerThatWaitsForTheSourceIsAnswered() {
+        begin("*", "INSERT INTO t VALUES (2, 2)");
+        eventually(() -> assertThat(commit).isDone());
+        server.awaitSame("t");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the source must confirm the transaction before it can learn that a partition was truncated",
+            withExceptions = AssertionError.class)
+    void aTransactionLandsWholeThoughTheSourceIsASynchronousStandby() {
+        stall("2 (shunt, absent)", REPLACE);
+        server.catchUp();
+        assertThat(server.rows("t")).isIn(List.of("1 1"), List.of("2 2"));
+    }
+
+    private void stall(String standbys, String sql) {
+        begin(standbys, sql);
+        eventually(() -> assertThat(server.query("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+                .isNotEmpty());
+    }
+
+    private void begin(String standbys, String sql) {
+        waitFor(standbys);
+        commit = new FutureTask<>(() -> {
+            try (Connection connection = server.connect()) {
+                Postgres.execute(connection, "SET synchronous_commit = on; " + sql);
+                return true;
+            }
+        });
+        Thread.ofPlatform().daemon().start(commit);
+    }
+
+    private void release() throws ExecutionException, InterruptedException {
+        server.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        assertThat(commit.get()).isTrue();
+    }
+
+    /** The checkpointer puts the setting in force, and reads it before it next takes a checkpoint. */
+    private void waitFor(String standbys) {
+        server.execute("ALTER SYSTEM SET synchronous_standby_names = '" + standbys + "'", "SELECT pg_reload_conf()");
+        eventually(
+                () -> assertThat(server.query("SHOW synchronous_standby_names")).containsExactly(standbys));
+        server.execute("CHECKPOINT", "CHECKPOINT");
+    }
+}
