@@ -50,11 +50,30 @@ A row that is compared with a long list of rows is bound again for each, and a t
 
 **Test.** `PlanningAllowanceTest.soIsTheBindingOfConstantsAndStars`.
 
-**Cost.** A graph that is over this limit already can only be cut down, and its backup needs nodes with more memory. The refusal says so.
+**Cost.** A graph that is over this limit already can only be cut down. The next section has what that did to backups.
+
+## A backup that could not be restored, and constants that were not summed
+**How it showed.** The review of that fix found both. With 34 MB of defaults, `40f579d` ran on nodes of 1 GB and made a backup, which this release refused on such nodes.
+The second had seemed harmless, as it was tried with constants of 19 MB, which are never kept. Those of up to 64 kB are. One `apply` with 30,000 of `repeat('...', 2000)` killed a coordinator of 1 GB,
+and so did the ninth edit that added 500.
+
+**Cause.** A plan names a constant several times, and the ledger, the worker and the gateway each decoded their own copies. So a default had to count four times, in a restore too.
+A view's constants are computed only after binding, and a view that had not changed was not even bound again.
+
+**Fix.**
+- A node keeps one copy of each long constant, whoever decodes or computes it (`SharedValues`).
+- `BoundView` weighs what a view's constants come to, and they count in every later request, beside the defaults.
+- Those of a definition that is being edited count four times, as before. Those that are live or being restored count one and a half times, which allows 80 MB on such a node.
+  So what edits add up to is always less than a restore takes. A restore is known by its table `shunt_restoring_...`. Anyone can make one, so its limit is a safe one too.
+
+On a node of 1 GB, `40f579d` made backups with 34 MB of defaults and with 64 MB of views' constants. With 40 MB of defaults it died in the backup. Both backups are now restored, and so is one with 80 MB of defaults.
+The two requests that killed the coordinator are refused.
+
+**Tests.** `PlanningAllowanceTest`: `aRestoreTakesTheDefaultsThatWereLive` and the four after it, `orALongConstant`, and a case of `soIsTheBindingOfConstantsAndStars`.
+
+**Cost.** A constant of over 256 bytes is hashed whenever it is decoded or computed, and a new view's constants are computed once more. An edit with over 30 MB of them is refused.
 
 ## What is left
-Each was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
-- **Computed constants of separate edits** are not summed. But 25 views with 19 MB of `repeat` each left the heap at 28 MB. `PlanningAllowanceTest.orALongConstant`.
-- **A restore of large defaults.** With 34 MB of them, `40f579d` ran and made a backup, and this release opened its folder. But it refused the backup. `aRestoreTakesTheDefaultsThatWereLive`.
+It was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
 - **A plan of 40,000 tables** was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searches all tables for each of them.
   `OfflinePlanTest.showingAPlanLooksAtEachTableOnlyAFewTimes`.

@@ -66,7 +66,7 @@ public final class RestoreRun {
         this.commentary = commentary;
         manifest = folder.check();
         contents = manifest.contents();
-        String name = "shunt_restoring_" + manifest.id();
+        String name = Backup.RESTORE_MARKER_PREFIX + manifest.id();
         marker = new SourceFile(
                 name + ".sql",
                 "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY, \"run %s\" BOOLEAN);"

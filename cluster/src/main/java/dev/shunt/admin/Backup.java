@@ -25,6 +25,9 @@ public interface Backup {
      */
     String RESTORE_TOKEN_PREFIX = "restore-";
 
+    /** Until a restore has ended, the graph has a table whose name begins with this. */
+    String RESTORE_MARKER_PREFIX = "shunt_restoring_";
+
     record Begin(int partsPerNode) {}
 
     /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */

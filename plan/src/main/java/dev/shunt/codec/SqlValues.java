@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.SharedValues;
 import java.io.IOException;
 
 /** Sends components of type {@code Object}, and containers of it, through {@link RowCodec}, which keeps the class. */
@@ -24,7 +25,7 @@ final class SqlValues extends NopAnnotationIntrospector {
     private static final JsonDeserializer<Object> READER = new JsonDeserializer<>() {
         @Override
         public Object deserialize(JsonParser input, DeserializationContext context) throws IOException {
-            return RowCodec.decode(input.getBinaryValue())[0];
+            return SharedValues.share(RowCodec.decode(input.getBinaryValue())[0]);
         }
     };
 

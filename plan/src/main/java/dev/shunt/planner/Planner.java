@@ -76,7 +76,7 @@ public final class Planner {
         boolean sameText = desired.equals(live.sources());
         // A full refresh of the same text brings up to date what another release has planned.
         if (!sameText || options.fullRefresh()) {
-            Graph bound = PlanningLimit.bind(onBound -> reader.read(desired, onBound));
+            Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
                     graph,

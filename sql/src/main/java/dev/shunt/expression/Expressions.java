@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.value.SharedValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
@@ -97,8 +98,9 @@ public final class Expressions {
 
     /** As {@link #fold}, but a huge text is left to be computed when it is needed, as a statement may have many. */
     public static Expression foldUnlessHuge(Expression constant) {
-        Expression folded = fold(constant);
-        return folded instanceof Constant(Object value, var _) && isHuge(value) ? constant : folded;
+        return fold(constant) instanceof Constant(Object value, Type type) && !isHuge(value)
+                ? new Constant(SharedValues.share(value), type)
+                : constant;
     }
 
     /** Some value of the type, and for a number, zero. */

@@ -22,6 +22,7 @@ import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.LongValues;
+import dev.shunt.value.SharedValues;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
@@ -29,15 +30,9 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /** Binds one CREATE TABLE or CREATE MATERIALIZED VIEW. */
 final class DefinitionBinder {
-    static final long BYTES_PER_COLUMN = 200;
-
-    /** In the plan, the log's entry, the ledger and the gateway. */
-    private static final long COPIES_OF_A_DEFAULT = 4;
-
     private final Environment environment;
 
     DefinitionBinder(Schema schema, Zone zone) {
@@ -56,7 +51,7 @@ final class DefinitionBinder {
         return new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql());
     }
 
-    TableDefinition table(Definition.Table table, LongConsumer onBound) {
+    TableDefinition table(Definition.Table table, BindingMeter meter) {
         requireDistinct(table.columns().stream().map(Definition.Column::name).toList());
         List<Integer> key = primaryKey(table);
         var columns = new ArrayList<ColumnDefinition>();
@@ -66,10 +61,11 @@ final class DefinitionBinder {
                     column.defaultValue().map(term -> evaluate(term, type)).orElse(null);
             // Only the value stays, and not what it was made from.
             Supervision.nextRow();
-            onBound.accept(BYTES_PER_COLUMN + COPIES_OF_A_DEFAULT * LongValues.bytesOf(value));
+            meter.bound(1, 0);
+            meter.constants(table.name().text(), LongValues.bytesOf(value));
             boolean notNull = column.notNull() || key.contains(columns.size());
-            columns.add(
-                    new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
+            columns.add(new ColumnDefinition(
+                    column.name().text(), type, notNull, new Expression.Constant(SharedValues.share(value), type)));
         }
         if (key.isEmpty()) {
             columns.add(TableDefinition.ROW_ID);

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 
 /**
  * Reads and checks a graph's files. An instance remembers the graph that it last read, and is safe from any thread. A
@@ -34,7 +33,7 @@ import java.util.function.LongConsumer;
 public final class GraphReader {
     private final Subqueries subqueries;
     private Map<String, List<Definition>> parsedByText = Map.of();
-    private Map<ViewContext, ViewDefinition> boundViews = Map.of();
+    private Map<ViewContext, BoundView> boundViews = Map.of();
 
     /** All that binding a view depends on. */
     private record ViewContext(String sql, Zone zone, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
@@ -49,11 +48,11 @@ public final class GraphReader {
 
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public Graph read(List<SourceFile> files) {
-        return read(files, _ -> {});
+        return read(files, BindingMeter.NONE);
     }
 
-    /** {@code onBound} is told about how many bytes of a node's heap each view's columns will take, and each column of a table. */
-    public synchronized Graph read(List<SourceFile> files, LongConsumer onBound) {
+    /** The meter is told of every definition, also of those that need not be bound again. */
+    public synchronized Graph read(List<SourceFile> files, BindingMeter meter) {
         var errors = new GraphErrors();
         List<Declaration> declarations = DependencyOrder.of(parse(files, errors), errors::add);
         Zone zone = zoneOf(declarations, errors);
@@ -61,11 +60,11 @@ public final class GraphReader {
         var tables = new ArrayList<TableDefinition>();
         var views = new ArrayList<ViewDefinition>();
         var renamings = new ArrayList<Renaming>();
-        var stillBound = new HashMap<ViewContext, ViewDefinition>();
+        var stillBound = new HashMap<ViewContext, BoundView>();
         for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
                 case Definition.Table table ->
-                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, onBound))
+                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, meter))
                             .ifPresent(bound -> {
                                 tables.add(bound);
                                 schema.add(bound);
@@ -74,10 +73,9 @@ public final class GraphReader {
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view, zone);
                     bind(declaration, view, context, schema, errors).ifPresent(bound -> {
-                        onBound.accept(DefinitionBinder.BYTES_PER_COLUMN
-                                * bound.fields().size());
-                        views.add(bound);
-                        schema.add(bound);
+                        bound.reportTo(meter);
+                        views.add(bound.definition());
+                        schema.add(bound.definition());
                         stillBound.put(context, bound);
                     });
                 }
@@ -106,12 +104,13 @@ public final class GraphReader {
     }
 
     /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */
-    private Optional<ViewDefinition> bind(
+    private Optional<BoundView> bind(
             Declaration declaration, Definition.View view, ViewContext context, Schema schema, GraphErrors errors) {
-        Optional<ViewDefinition> bound = context.inputFields.stream().anyMatch(Objects::isNull)
+        Optional<BoundView> bound = context.inputFields.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
-                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, schema, context.zone)));
+                        .or(() -> errors.attempt(
+                                declaration, () -> new BoundView(withinLimits(view, schema, context.zone))));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

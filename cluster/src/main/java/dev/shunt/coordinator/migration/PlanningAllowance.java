@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -16,8 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What planning one request may take of the coordinator. */
@@ -37,6 +40,9 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     /** A long literal is one token, but each character of it was seen to keep a dozen bytes. Ordinary SQL has far fewer for a token. */
     private static final int CHARACTERS_PER_LIVE_TOKEN = 20;
 
+    /** It adds two of its own to a graph that may be just within the limit. */
+    private static final long BYTES_FOR_THE_TABLES_OF_A_RESTORE = 1 << 10;
+
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Duration TIME = Duration.ofMinutes(1);
     private static final Duration TIME_FOR_EACH_VIEW = Duration.ofMillis(250);
@@ -53,15 +59,21 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
                 ? TIME_FOR_THE_FIRST_VIEWS
                 : TIME.plus(TIME_FOR_EACH_VIEW.multipliedBy(live.views().size()));
         long deadline = meter.processorNanos() + time.toNanos();
+        Set<String> edited = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
+        // Anyone can make such a table, so what a restore is allowed must be safe too.
+        boolean restores = Stream.concat(edited.stream(), live.catalog().tables().keySet().stream())
+                .anyMatch(name -> name.startsWith(Backup.RESTORE_MARKER_PREFIX));
+        long most = restores ? bytes + BYTES_FOR_THE_TABLES_OF_A_RESTORE : bytes;
         return PlanningLimit.call(
                 keptBytes -> {
-                    if (keptBytes > bytes) {
+                    if (keptBytes > most) {
                         throw refusal("%d MB of the coordinator's memory".formatted(bytes >> 20));
                     }
                     if (meter.processorNanos() > deadline) {
                         throw refusal("%d s".formatted(time.toSeconds()));
                     }
                 },
+                name -> !restores && edited.contains(name),
                 planning);
     }
 

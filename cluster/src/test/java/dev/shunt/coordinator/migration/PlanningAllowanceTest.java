@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.codec.Codec;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlanningAllowanceTest {
@@ -31,9 +32,10 @@ class PlanningAllowanceTest {
         CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);
         CREATE VIEW small AS SELECT count(*) FROM t;
         """;
+    private static final String RESTORING = "CREATE TABLE shunt_restoring_1 (unfinished BOOLEAN PRIMARY KEY);";
     private static final PlanningAllowance AMPLE = new PlanningAllowance(Long.MAX_VALUE, ThreadMeter.NONE);
 
-    private final Planner planner = new Planner();
+    private Planner planner = new Planner();
     private GraphVersion live = GraphVersion.EMPTY;
     private int freeNumber = 1;
 
@@ -50,6 +52,8 @@ class PlanningAllowanceTest {
                         .formatted(each(4, "c%d TEXT DEFAULT repeat('x', 100000)", ",")),
                 each(4, "CREATE TABLE u%d (id INT PRIMARY KEY, c TEXT DEFAULT '" + "x".repeat(100_000) + "');", ""),
                 "CREATE VIEW v AS SELECT id FROM t WHERE a IN (%s);".formatted(each(60, "1%de20000", ",")),
+                "CREATE VIEW v AS SELECT id FROM t WHERE a::TEXT IN (%s);"
+                        .formatted(each(40, "repeat('%03d', 3000)", ",")),
                 "CREATE VIEW v AS SELECT id FROM t WHERE a = ANY ('{%s1}'::INT[]);".formatted("1,".repeat(30_000)),
                 "/*%s*/ CREATE VIEW v AS SELECT id FROM t WHERE (concat(%sa), b) IN (%s);"
                         .formatted(" ".repeat(100_000), "a,".repeat(90), each(2_500, "('x', %d)", ",")),
@@ -88,18 +92,77 @@ class PlanningAllowanceTest {
 
     /** They take a fifteenth of the heap, as 32 MB do on a node of 1 GB. An earlier release let them in, and such a graph is loaded. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A backup with defaults of over a sixteenth of the heap is refused by nodes like those that made it",
-            withExceptions = Refusal.class)
     void aRestoreTakesTheDefaultsThatWereLive() {
         String graph = "CREATE TABLE u (id INT PRIMARY KEY, %s);"
                 .formatted(each(14, "c%d TEXT DEFAULT repeat('x', 20000)", ","));
 
-        assertThat(apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), graph)
-                        .catalog()
-                        .tables())
-                .containsKey("u");
+        var allowance = new PlanningAllowance(1 << 20, ThreadMeter.NONE);
+
+        apply(allowance, RESTORING + graph);
+        apply(allowance, RESTORING + graph + SMALL);
+        apply(allowance, graph + SMALL);
+
+        assertThat(apply(allowance, graph + SMALL + "CREATE VIEW later AS SELECT id FROM u;")
+                        .views())
+                .containsOnlyKeys("small", "later");
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("textsThatSwell")
+    void butNotWhatWouldFillTheHeap(String definitions) {
+        assertThatThrownBy(
+                        () -> apply(new PlanningAllowance(1 << 19, ThreadMeter.NONE), RESTORING + SMALL + definitions))
+                .isInstanceOf(Refusal.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE u%d (id INT PRIMARY KEY, c TEXT DEFAULT repeat('x', 10000));",
+                "CREATE VIEW v%d AS SELECT id FROM t WHERE a::TEXT <> upper(repeat('x', 10000));",
+                "CREATE VIEW v%d AS SELECT id FROM t WHERE a IN (1e10000, 2e10000);"
+            })
+    void whatEditsHaveAddedUpToCanBeRestored(String definition) {
+        var allowance = new PlanningAllowance(200_000, ThreadMeter.NONE);
+        apply(allowance, SMALL);
+        assertThatThrownBy(() -> IntStream.range(1, 30).forEach(n -> apply(allowance, SMALL + each(n, definition, ""))))
+                .isInstanceOf(Refusal.class);
+        GraphVersion saved = live;
+
+        live = GraphVersion.EMPTY;
+        planner = new Planner();
+        apply(allowance, RESTORING + saved.sources().getFirst().text());
+
+        assertThat(live.catalog().relations())
+                .hasSize(saved.catalog().relations().size() + 1);
+    }
+
+    @Test
+    void aConstantThatIsTooLongToBeKeptCountsForNothing() {
+        String views = each(4, "CREATE VIEW v%d AS SELECT id FROM t WHERE a::TEXT <> repeat('x', 1000000);", "");
+
+        assertThat(apply(new PlanningAllowance(1 << 20, ThreadMeter.NONE), SMALL + views)
+                        .views())
+                .hasSize(5);
+    }
+
+    @Test
+    void aPlanThatIsDecodedSharesItsLongConstantsButOnlyThoseThatAreTheSame() {
+        String number = "1".repeat(1_000) + ".5";
+        apply(
+                AMPLE,
+                "CREATE TABLE u (a JSONB DEFAULT '[%1$s]', b JSONB DEFAULT '[%1$s0]', c TEXT DEFAULT repeat('x', 999));"
+                        .formatted(number));
+
+        GraphVersion decoded = Codec.decode(Codec.encode(live), GraphVersion.class);
+
+        var defaults = decoded.catalog().tables().get("u").store().missingValues();
+        var columns = live.catalog().tables().get("u").definition().columns();
+        for (int column = 0; column < 3; column++) {
+            assertThat(defaults.get(column).value())
+                    .isSameAs(columns.get(column).defaultValue().value());
+        }
+        assertThat(defaults.get(0).value()).isNotSameAs(defaults.get(1).value());
     }
 
     @Test
@@ -149,9 +212,6 @@ class PlanningAllowanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The computed constants of separate edits are not summed",
-            withExceptions = AssertionError.class)
     void orALongConstant() {
         assertIsNotAddedWithoutEnd("repeat('x', 50000)");
     }
