@@ -50,8 +50,31 @@ It counts only once the log has a swap, which shows that it was committed. A nod
 
 **Cost.** Until it is named, a node reads its snapshot or the start of its log once more as it starts. The earlier release ignores the longer greeting.
 
-**Still open**, until the cluster is named. `FoundingDiscoveryTest` has the second, as expected to fail.
-- **A node that still runs the earlier release** greets with nothing but the cluster's name, its shards and its founders, and takes a leader's entries by term and index alone.
-  It says the same in both clusters, so no later release can refuse it without refusing its own, nor keep another cluster's node of that release from overwriting it.
-- **A folder with no log, or no swap in it,** has no id. That of a node which never voted holds only a shape, users and replicas, none with anything random of the cluster's.
-  To discard the replicas of all such nodes would lose the shards that no voter holds. To compare them with other nodes' replicas cannot say which is right when two are up, and was not built.
+## The folder of a node that never voted
+**How it showed.** The review of that fix found that such a folder has no log, and so no id. `40f579d` founded a cluster of four twice, and wrote 40 rows in each. With node 3's folder
+from the first, the second read 10 rows as the first's under this release, and was `healthy`.
+
+**Cause.** A replica was trusted if its checkpoint had the right numbers. Nothing in the folder says whose it is.
+
+**Fix.** So nothing is assumed. A node that finds no id moves its replicas to `shards/unverified` before it opens any, and counts as not having them (`UnverifiedReplicas`).
+- If another node holds a shard, whichever release it runs, the coordinator has it copied as for an empty disk.
+- After all nodes were stopped for the upgrade, a shard that no voter holds has only unverified replicas. Their nodes compare digests of the contents at the recorded checkpoint.
+  They take their replicas back if there are at least two, and all that answer are the same. No majority decides: if they differ, the shard waits and the log names the nodes.
+- An unverified replica is deleted only when the node holds the recorded checkpoint and the old replica has nothing later, or when the coordinator frees it as any other surplus copy.
+- The node asks the coordinator for the graph's id, saves it and greets with it (`SavedGraph`). So this happens once, and the folder is then refused by any other cluster.
+
+**Tests.** `UnverifiedReplicasTest`, and `FoundedAgainIT.norDoesTheFolderOfANodeThatNeverVoted…`. On the folders of `40f579d`, all 40 rows are now right, also beside voters of that release. Of ten nodes that were stopped for the upgrade, three compared a shard and went on. With one folder swapped they waited until that node was stopped.
+
+**Cost.** At its first start under this release, a node of such a cluster that has no log copies all its replicas again, or reads them through. It needs disk for four more at a time.
+If all were stopped, a shard that no voter holds is unavailable until two of its holders are up and have read it. A last copy is kept, but only a person can [vouch for it](../docs/operations.md#upgrades).
+The earlier release does not see unverified replicas. There is one more endpoint, asked at any level, and one more file.
+
+## What is left
+All of it ends when the cluster is named. `FoundingDiscoveryTest` and `UnverifiedReplicasTest` each have a case that is expected to fail.
+- **A node that still runs the earlier release.** No fix is possible in general. Take three voters, of which two still run it, and one of those has the other cluster's folder with a later term.
+  These two are a majority. They elect that node, commit its log and answer clients, and not one line of a later release runs on the way. The third can at most refuse to follow.
+  With only one such node, a later release could refuse it. But its greeting has only the cluster's name, its shards and its founders, and its votes and appends only terms and indexes.
+  They are the same in both clusters, so to refuse by those is to refuse every node of that release, and no cluster could be upgraded while it runs. To download and compare all that such a node holds, whenever it connects, was not built.
+- **A log with no swap in it** has no id, and cannot be told from that of a voter which lags. It is that of a cluster which never had a table, and does harm only if its term is the later one. No fix was tried.
+- **Two folders of one other cluster** agree with each other. They are taken back if their checkpoint has the recorded numbers, and no true holder of the shard is up.
+  To wait for all nodes would narrow that, but one dead node would then keep an upgraded cluster down.

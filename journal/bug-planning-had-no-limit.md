@@ -66,7 +66,7 @@ A view's constants are computed only after binding, and a view that had not chan
 - Those of a definition that is being edited count four times, as before. Those that are live or being restored count one and a half times, which allows 80 MB on such a node.
   So what edits add up to is always less than a restore takes. A restore is known by its table `shunt_restoring_...`. Anyone can make one, so its limit is a safe one too.
 
-On a node of 1 GB, `40f579d` made backups with 34 MB of defaults and with 64 MB of views' constants. With 40 MB of defaults it died in the backup. Both backups are now restored, and so is one with 80 MB of defaults.
+On a node of 1 GB, `40f579d` made backups with 34 MB of defaults and with 64 MB of views' constants. With 40 MB of defaults it died in the backup. Both backups are now restored, and so is one with 80 MB of defaults in two tables.
 The two requests that killed the coordinator are refused.
 
 **Tests.** `PlanningAllowanceTest`: `aRestoreTakesTheDefaultsThatWereLive` and the four after it, `orALongConstant`, and a case of `soIsTheBindingOfConstantsAndStars`.

@@ -107,10 +107,48 @@ class FoundedAgainIT {
         }
     }
 
+    /** Its checkpoints have the same numbers, and nothing in it is of one cluster alone. */
+    @Test
+    void norDoesTheFolderOfANodeThatNeverVotedAnswerInIt(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 4)) {
+            writeToAllShards(cluster, "earlier");
+            stopAndForgetTheName(cluster);
+            Path data = cluster.folderOf(0).getParent();
+            Path earlier = Files.move(data, folder.resolve("earlier"));
+            String layout = Files.readString(earlier.resolve("cluster.json"));
+            Files.writeString(Files.createDirectory(data).resolve("cluster.json"), layout.replace("true", "false"));
+            cluster.up();
+            writeToAllShards(cluster, "current");
+            stopAndForgetTheName(cluster);
+            Files.move(cluster.folderOf(3), folder.resolve("lost"));
+            Files.move(earlier.resolve("node-3"), cluster.folderOf(3));
+            // It may have stood in for a slow voter.
+            if (Files.exists(cluster.folderOf(3).resolve("log"))) {
+                Files.move(cluster.folderOf(3).resolve("log"), folder.resolve("log"));
+            }
+
+            cluster.up();
+
+            eventually(() -> assertThat(notesAt(cluster, 3)).hasSize(40));
+            assertThat(notesAt(cluster, 3)).allMatch(row -> row.getFirst().startsWith("current"));
+            assertThat(cluster.folderOf(3).resolve("node.log")).content().contains("copied again or compared");
+        }
+    }
+
+    private static void writeToAllShards(LocalCluster cluster, String note) throws SQLException {
+        cluster.apply("CREATE TABLE note (body TEXT PRIMARY KEY);");
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, "INSERT INTO note SELECT '" + note + "' || n FROM generate_series(1, 40) n");
+            Postgres.execute(connection, "FLUSH");
+        }
+        // It ends only once a checkpoint has the rows.
+        cluster.apply("CREATE TABLE note (body TEXT PRIMARY KEY); CREATE VIEW notes AS SELECT count(*) FROM note;");
+    }
+
     /** Leaves the folders as an earlier release would have. */
     private static void stopAndForgetTheName(LocalCluster cluster) throws IOException {
         cluster.close();
-        for (int node = 0; node < 3; node++) {
+        for (int node = 0; node < cluster.size(); node++) {
             Files.delete(cluster.folderOf(node).resolve("founding"));
             Files.delete(cluster.folderOf(node).resolve("founding.copy"));
         }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration VERIFY_INTERVAL = Duration.ofMillis(250);
     private static final int LEVEL_THAT_SALVAGES = 2;
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
 
@@ -55,6 +58,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final Saves saves;
     private final Repairs repairs;
     private final Salvage salvage;
+    private final UnverifiedReplicas unverified;
+    private volatile CheckpointId recorded = CheckpointId.ORIGIN;
     private boolean closed;
 
     /**
@@ -73,6 +78,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 var rocks = new RocksEnvironment(Files.createDirectory(library.path()), nativeBudgetBytes, threads);
                 resources = new Resources(rocks, new ShardMemory(heapBudgetBytes), scratch, executor);
             }
+            unverified = new UnverifiedReplicas(transport, resources, this::replica);
             recover();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
@@ -85,19 +91,49 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     private void recover() throws IOException {
         List<CompletableFuture<Void>> recoveries = new ArrayList<>();
-        for (Path path : Disk.list(folder)) {
-            Matcher name = SHARD_FOLDER.matcher(path.getFileName().toString());
-            if (name.matches()) {
-                recoveries.add(
-                        replica(new ShardId(Integer.parseInt(name.group(1)))).recover());
-            }
-        }
+        shardFoldersIn(folder)
+                .keySet()
+                .forEach(shard -> recoveries.add(replica(shard).recover()));
+        shardFoldersIn(folder.resolve(UnverifiedReplicas.FOLDER))
+                .forEach((shard, path) -> recoveries.add(unverified.recover(shard, path)));
         try {
             allOf(recoveries).join();
         } catch (RuntimeException e) {
             close();
             throw e;
         }
+    }
+
+    static Map<ShardId, Path> shardFoldersIn(Path folder) throws IOException {
+        var found = new TreeMap<ShardId, Path>();
+        for (Path path : Files.isDirectory(folder) ? Disk.list(folder) : List.<Path>of()) {
+            Matcher name = SHARD_FOLDER.matcher(path.getFileName().toString());
+            if (name.matches()) {
+                found.put(new ShardId(Integer.parseInt(name.group(1))), path);
+            }
+        }
+        return found;
+    }
+
+    /** Makes all replicas in a folder that is not open {@linkplain UnverifiedReplicas unverified}. */
+    public static void distrust(Path folder) throws IOException {
+        UnverifiedReplicas.setAside(folder.toAbsolutePath().normalize());
+    }
+
+    /** Until no replica is unverified. */
+    public void startVerifying(Supplier<ClusterShape> shape) {
+        var _ = resources.submit(() -> {
+            while (!unverified.present().isEmpty()) {
+                verify(shape.get().nodes());
+                Thread.sleep(VERIFY_INTERVAL);
+            }
+            return null;
+        });
+    }
+
+    /** Blocks. */
+    void verify(List<NodeId> nodes) throws InterruptedException {
+        unverified.review(recorded, nodes);
     }
 
     /** Until it is closed. */
@@ -140,6 +176,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> install(CheckpointId recorded) {
+        this.recorded = recorded;
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         for (Replica replica : replicas.values()) {
             tasks.add(replica.install(recorded));
@@ -179,7 +216,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public Set<ShardId> present() {
-        Set<ShardId> present = new TreeSet<>();
+        Set<ShardId> present = new TreeSet<>(unverified.present());
         replicas.forEach((shard, replica) -> {
             if (replica.isPresent()) {
                 present.add(shard);
@@ -190,7 +227,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> discard(ShardId shard) {
-        return replica(shard).discard();
+        return CompletableFuture.allOf(replica(shard).discard(), unverified.discard(shard));
     }
 
     @Override
@@ -223,7 +260,9 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             closed = true;
         }
         try {
-            allOf(replicas.values().stream().map(Replica::close).toList()).join();
+            allOf(Stream.concat(replicas.values().stream().map(Replica::close), unverified.close().stream())
+                            .toList())
+                    .join();
         } finally {
             executor.shutdownNow();
             executor.close();

@@ -121,10 +121,12 @@ public final class Node {
                 settings.clusterId(),
                 discovery,
                 settings.credentials());
+        SavedGraph graph = SavedGraph.open(folder, settings, founding);
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
 
         replicas.startScrubbing(newestShape::get);
+        replicas.startVerifying(newestShape::get);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var scratch = new Scratch(folder.scratch());
         var gateway = new Gateway(
@@ -152,8 +154,7 @@ public final class Node {
                 .start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
-        Optional<String> graphOnDisk = founding.lacksName() ? LoggedGraph.in(folder) : Optional.empty();
-        discovery.learnGraphFrom(() -> graphOnDisk.or(() -> LoggedGraph.of(coordinator.ledger())));
+        discovery.learnGraphFrom(() -> graph.id().or(() -> LoggedGraph.of(coordinator.ledger())));
         var log = new RatisLog(
                 folder.log(),
                 transport,
@@ -195,6 +196,7 @@ public final class Node {
         transport.start();
         var _ = discovery.mayBeginLog().thenAccept(log::start);
         users.start();
+        graph.learn(gateway, discovery, new ThreadLoop("graph"));
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());

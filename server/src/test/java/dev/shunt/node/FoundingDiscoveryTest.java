@@ -150,7 +150,7 @@ class FoundingDiscoveryTest {
 
     @Test
     @ExpectedToFail(
-            "D2: until upgrade --finish, a node with no log is admitted by any cluster that an earlier release founded")
+            "D2: until it is named, a cluster admits any node that runs an earlier release, or whose log has no migration")
     void twoClustersOfAnEarlierReleaseAreToldApartBeforeTheyAreNamed() {
         Founding ofOne = start("abc", 0, false, Founding.UNNAMED).own();
         Founding ofAnother = start("abc", 1, false, Founding.UNNAMED).own();

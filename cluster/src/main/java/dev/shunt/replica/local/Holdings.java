@@ -17,6 +17,11 @@ public record Holdings(CheckpointId installed, Map<CheckpointId, StagedFile> sta
         return new Holdings(installed, all);
     }
 
+    /** Whether anything here is of a later checkpoint. */
+    public boolean goesBeyond(CheckpointId checkpoint) {
+        return checkpoint.precedes(installed) || staged.keySet().stream().anyMatch(checkpoint::precedes);
+    }
+
     /** The files to ingest, in order, to reach a checkpoint; empty if they are not all here. */
     public Optional<List<StagedFile>> pathTo(CheckpointId target) {
         List<StagedFile> path = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.shunt.replica.files.Scratch;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.ShardDatabase;
 import dev.shunt.storage.state.Cut;
 import dev.shunt.storage.state.LeaderState;
 import java.io.IOException;
@@ -228,6 +229,33 @@ public final class Replica {
             }
             staged.linkInto(target, other);
             return new Export(slot.checkpoint(), whole);
+        });
+    }
+
+    /** Moves up to a recorded checkpoint, and reads all that it holds there. */
+    public CompletableFuture<String> digest(CheckpointId recorded) {
+        return call(() -> databaseAt(recorded).digest());
+    }
+
+    /** Links the database as it is at a recorded checkpoint into a new folder, without any staged file. */
+    public CompletableFuture<Void> exportDatabase(Path target, CheckpointId recorded) {
+        return run(() -> databaseAt(recorded).export(target));
+    }
+
+    private ShardDatabase databaseAt(CheckpointId recorded) throws IOException {
+        if (!holds(recorded) || !advanceTo(recorded)) {
+            throw new StorageException(folder + " does not hold " + recorded);
+        }
+        return slot.get();
+    }
+
+    /** Takes over a flushed database, unless a repair has brought one as new. */
+    public CompletableFuture<Void> takeIfBehind(Scratch.Place database, CheckpointId checkpoint) {
+        return run(() -> {
+            slot.open();
+            if (!isLed() && slot.checkpoint().precedes(checkpoint)) {
+                slot.replaceWith(database.path());
+            }
         });
     }
 

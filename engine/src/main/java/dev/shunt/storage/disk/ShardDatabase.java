@@ -2,7 +2,13 @@ package dev.shunt.storage.disk;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.run.Cursor;
+import dev.shunt.storage.run.KeyRange;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -109,6 +115,36 @@ public final class ShardDatabase implements AutoCloseable {
         } catch (RocksDBException e) {
             throw failures.of("export", e);
         }
+    }
+
+    /** Reads all entries. It is the same for all replicas at one checkpoint, however they have compacted. */
+    public String digest() {
+        MessageDigest digest;
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+        digest.update(manifest.encode());
+        DiskVersion version = version();
+        try {
+            for (int layer : manifest.layout().layers()) {
+                try (Cursor entries = version.cursor(layer, KeyRange.ALL)) {
+                    while (entries.next()) {
+                        digest.update(ByteBuffer.allocate(3 * Integer.BYTES)
+                                .putInt(layer)
+                                .putInt(entries.keyLength())
+                                .putInt(entries.valueLength())
+                                .array());
+                        digest.update(entries.key());
+                        digest.update(entries.value());
+                    }
+                }
+            }
+        } finally {
+            version.release();
+        }
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     /** Reads every block, and fails if one is damaged. */
