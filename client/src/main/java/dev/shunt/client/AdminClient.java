@@ -149,6 +149,26 @@ public final class AdminClient implements AutoCloseable {
         return call(MigrationApi.WATCH, new MigrationApi.Watch(migration), QUICK);
     }
 
+    /** Cancels the author's requests that are still being planned, and gives the migrations that came of them. */
+    public List<MigrationReport> withdraw(String author) {
+        try {
+            return call(MigrationApi.WITHDRAW, new MigrationApi.Withdraw(author), PLANNING)
+                    .migrations();
+        } catch (IllegalStateException failure) {
+            // A node of an earlier release has no such procedure.
+            if (failure.getCause() instanceof SQLException cause
+                    && SqlState.UNDEFINED_FUNCTION.code().equals(cause.getSQLState())) {
+                return List.of();
+            }
+            throw failure;
+        }
+    }
+
+    /** Returns once the requests that are being planned now have been answered. */
+    public void awaitPlanning() {
+        call(MigrationApi.LATEST, Procedure.NOTHING, PLANNING);
+    }
+
     /** Returns once the migration has ended, one way or the other. */
     public MigrationReport cancel(long migration) {
         MigrationReport report =

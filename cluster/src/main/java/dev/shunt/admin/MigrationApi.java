@@ -37,10 +37,14 @@ public interface MigrationApi {
     Procedure<Cancel, MigrationReport> CANCEL =
             new Procedure<>("cancel", Role.MIGRATE, Cancel.class, MigrationReport.class);
 
+    /** Cancels an author's requests that are still being planned, and gives the migrations that came of them. */
+    @Since(2)
+    Procedure<Withdraw, History> WITHDRAW = new Procedure<>("withdraw", Role.MIGRATE, Withdraw.class, History.class);
+
     /** Swaps the migration in if it is held. While the reply's report is FILLING or HELD, nothing was done yet. */
     Procedure<Promote, ApplyReply> PROMOTE = new Procedure<>("promote", Role.MIGRATE, Promote.class, ApplyReply.class);
 
-    /** The number of the newest migration, or 0. */
+    /** The number of the newest migration, or 0, once the requests that are being planned have been answered. */
     Procedure<Procedure.Empty, Watch> LATEST = new Procedure<>("latest", Role.READ, Procedure.Empty.class, Watch.class);
 
     /** What an {@link ApplyRequest} names as {@code after}. */
@@ -221,6 +225,9 @@ public interface MigrationApi {
     }
 
     record Cancel(long migration, Optional<String> author) {}
+
+    @Since(2)
+    record Withdraw(String author) {}
 
     record History(List<MigrationReport> migrations) {}
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reaches whichever node probed this one last, which is the newest coordinator that it knows of. */
@@ -72,6 +73,24 @@ final class CoordinatorLink {
     }
 
     <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience) {
+        return ask(endpoint, request, patience, () -> {});
+    }
+
+    /** For a request that changes something. Once a try has gone unanswered, no error shows that it took no effect. */
+    <Q, R> R change(Endpoint<Q, R> endpoint, Q request, Duration patience) {
+        var unanswered = new AtomicBoolean();
+        try {
+            return ask(endpoint, request, patience, () -> unanswered.set(true));
+        } catch (SqlException failure) {
+            if (unanswered.get()) {
+                throw new SqlException(
+                        SqlState.OUTCOME_UNKNOWN, "the change may or may not have been made: " + failure.getMessage());
+            }
+            throw failure;
+        }
+    }
+
+    private <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience, Runnable whenUnanswered) {
         long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "no coordinator is in touch with " + transport.self()
                 + "; a majority of the log's nodes may be down or cut off";
@@ -86,8 +105,10 @@ final class CoordinatorLink {
                         && refusal.state() != SqlState.CLUSTER_UNAVAILABLE) {
                     throw refusal;
                 }
+                whenUnanswered.run();
                 trouble = String.valueOf(Futures.cause(failure).getMessage());
             } catch (InterruptedException _) {
+                whenUnanswered.run();
                 throw cancelled();
             }
             if (!pause()) {

@@ -5,6 +5,7 @@ import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
+import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -196,9 +197,13 @@ public final class Gateway implements Database, Worker.Readers {
         if (InspectionApi.NAMES.contains(command)) {
             return inspector.run(command, request);
         }
-        return coordinator
-                .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request), COMMAND_PATIENCE)
-                .json();
+        var sent = new ToCoordinator.Command(command, request);
+        if (command.equals(UserApi.CHANGE_USER.name()) || command.equals(UserApi.CHANGE_OWN_PASSWORD.name())) {
+            return coordinator
+                    .change(ToCoordinator.ADMINISTER, sent, COMMAND_PATIENCE)
+                    .json();
+        }
+        return coordinator.ask(ToCoordinator.ADMINISTER, sent, COMMAND_PATIENCE).json();
     }
 
     private ClusterSnapshot pin(FindFrontier request) {

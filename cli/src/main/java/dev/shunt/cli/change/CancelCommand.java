@@ -29,6 +29,13 @@ public final class CancelCommand implements Callable<Integer> {
             if (migration.isPresent()) {
                 return cancel(migration.get(), client);
             }
+            List<MigrationReport> withdrawn = client.withdraw(System.getProperty("user.name"));
+            if (!withdrawn.isEmpty()) {
+                return withdrawn.stream()
+                        .mapToInt(report -> cancel(report.id(), client))
+                        .max()
+                        .orElseThrow();
+            }
             List<MigrationReport> unfinished = client.status().migrations();
             if (unfinished.isEmpty()) {
                 cluster.result(Map.of(), () -> "No migration is running.");

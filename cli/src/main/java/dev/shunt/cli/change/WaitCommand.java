@@ -26,6 +26,9 @@ public final class WaitCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
+            if (migration.isEmpty()) {
+                client.awaitPlanning();
+            }
             List<MigrationReport> migrations = client.history().migrations();
             if (migrations.isEmpty() && migration.isEmpty()) {
                 cluster.result(Map.of(), () -> "No migrations yet.");

@@ -100,9 +100,14 @@ public final class Administration {
         serve(MigrationApi.PROSPECT, _ -> explanations.prospect());
         serve(MigrationApi.LINEAGE, _ -> explanations.lineage());
         serveAtOnce(MigrationApi.HISTORY, _ -> new MigrationApi.History(migrations.history()));
-        serveAtOnce(
+        serve(
+                MigrationApi.WITHDRAW,
+                request -> intake.withdraw(request.author()).thenApply(MigrationApi.History::new));
+        serve(
                 MigrationApi.LATEST,
-                _ -> new MigrationApi.Watch(term.state().journal().lastMigration()));
+                _ -> intake.allAnswered()
+                        .thenApply(_ ->
+                                new MigrationApi.Watch(term.state().journal().lastMigration())));
         serveAtOnce(
                 MigrationApi.JOURNAL,
                 request -> new Milestone.Steps(term.ledger().chronicle().of(request.migration())));

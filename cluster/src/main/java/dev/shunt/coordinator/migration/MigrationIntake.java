@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Expectation;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.Problem;
@@ -8,6 +9,7 @@ import dev.shunt.admin.RestoreFence;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Edits;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Forecast;
@@ -18,12 +20,11 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -34,8 +35,7 @@ public final class MigrationIntake {
     private final Starter starter;
     private final Migrations migrations;
 
-    /** By token. A second copy of a request gets the first one's answer, or the first could still begin after that. */
-    private final Map<String, CompletableFuture<ApplyReply>> underWay = new HashMap<>();
+    private final UnansweredRequests underWay = new UnansweredRequests();
 
     public MigrationIntake(LeaderTerm term, Admissions admissions, Starter starter, Migrations migrations) {
         this.term = term;
@@ -46,8 +46,10 @@ public final class MigrationIntake {
 
     /** A short migration has ended by the time of the reply. */
     public CompletableFuture<ApplyReply> apply(ApplyRequest request) {
-        if (underWay.containsKey(request.token())) {
-            return underWay.get(request.token());
+        // A second copy of a request gets the first one's answer, or the first could still begin after that.
+        Optional<CompletableFuture<ApplyReply>> first = underWay.replyTo(request.token());
+        if (first.isPresent()) {
+            return first.get();
         }
         Journal journal = term.state().journal();
         String fingerprint = fingerprintOf(request);
@@ -63,8 +65,21 @@ public final class MigrationIntake {
                 .thenComposeAsync(this::awaitBriefly, term.loop())
                 .thenApplyAsync(fence::answered, term.loop())
                 .whenCompleteAsync((_, _) -> underWay.remove(request.token()), term.loop());
-        underWay.put(request.token(), reply);
+        underWay.add(request, reply);
         return reply;
+    }
+
+    /** A request goes on when its command has been stopped, and is in no journal until it has been planned. */
+    public CompletableFuture<List<MigrationReport>> withdraw(String author) {
+        Journal journal = term.state().journal();
+        Set<String> entered =
+                Unfinished.in(journal).map(other -> other.submission().token()).collect(Collectors.toSet());
+        migrations.fence().voidAllSent();
+        return underWay.withdraw(author, entered);
+    }
+
+    public CompletableFuture<Void> allAnswered() {
+        return underWay.allAnswered();
     }
 
     /** Empty if the journal has moved on meanwhile. If the step took effect, the next attempt finds its migration. */
@@ -85,7 +100,10 @@ public final class MigrationIntake {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
                             case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
                             case Admission.Admitted(PlannedChange planned, Forecast _)
-                            when planned.plan().tables().isEmpty() -> nothingToDo(journal);
+                            when planned.plan().tables().isEmpty() -> nothingToDo(request, journal);
+                            case Admission.Admitted admitted
+                            when underWay.isWithdrawn(request.token()) ->
+                                enqueue(id, request, fingerprint, admitted.planned());
                             case Admission.Admitted admitted -> begin(id, request, fingerprint, journal, admitted);
                         },
                         term.loop());
@@ -110,8 +128,15 @@ public final class MigrationIntake {
                         .flatMap(expected -> Staleness.ofGraph(expected, journal)));
     }
 
-    /** Definitions that have only just been swapped in cannot be read from every node yet. */
-    private CompletableFuture<Optional<ApplyReply>> nothingToDo(Journal journal) {
+    /**
+     * This may take back an earlier request that is still being planned. And definitions that have only just been swapped in
+     * cannot be read from every node yet.
+     */
+    private CompletableFuture<Optional<ApplyReply>> nothingToDo(ApplyRequest request, Journal journal) {
+        CompletableFuture<Void> earlier = underWay.answeredBefore(request.token());
+        if (!earlier.isDone() || journal.revision() != term.state().journal().revision()) {
+            return earlier.thenApply(_ -> Optional.empty());
+        }
         return journal.swapping()
                 .map(last -> migrations.watch(last.migration().id()).thenApply(_ -> Optional.<ApplyReply>empty()))
                 .orElseGet(() -> answer(ApplyReply.NOTHING_TO_DO));
@@ -126,7 +151,10 @@ public final class MigrationIntake {
             return answer(refusal("%s", stale.get()));
         }
         Submission submission = submission(request, fingerprint);
-        return record(id, starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
+        return record(
+                id,
+                request,
+                starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
     }
 
     private CompletableFuture<Optional<ApplyReply>> enqueue(
@@ -144,9 +172,15 @@ public final class MigrationIntake {
                     "%d migrations are queued already. Nothing was changed. shunt status shows what they wait for.",
                     MigrationQueue.CAPACITY));
         }
-        PlannedChange planned = waiting.planned();
+        return enqueue(id, request, fingerprint, waiting.planned());
+    }
+
+    /** One that was withdrawn is queued and then cancelled, so that its command and the history both tell of a cancel. */
+    private CompletableFuture<Optional<ApplyReply>> enqueue(
+            long id, ApplyRequest request, String fingerprint, PlannedChange planned) {
         return record(
                 id,
+                request,
                 new Step.Enqueue(new QueuedMigration(
                         id,
                         submission(request, fingerprint),
@@ -156,13 +190,19 @@ public final class MigrationIntake {
                         planned.claim())));
     }
 
-    private CompletableFuture<Optional<ApplyReply>> record(long id, Step step) {
+    private CompletableFuture<Optional<ApplyReply>> record(long id, ApplyRequest request, Step step) {
         return starter.record(step)
-                .thenApplyAsync(
+                .thenComposeAsync(
                         result -> switch (result) {
-                            case Starter.Result.Applied _ -> Optional.of(ApplyReply.of(migrations.report(id)));
-                            case Starter.Result.Overtaken _ -> Optional.empty();
-                            case Starter.Result.Unfit(String why) -> Optional.of(refusal("%s", why));
+                            case Starter.Result.Applied _
+                            when underWay.isWithdrawn(request.token()) ->
+                                migrations
+                                        .cancel(new MigrationApi.Cancel(id, Optional.of(request.author())))
+                                        .thenApply(report -> Optional.of(ApplyReply.of(report)));
+                            case Starter.Result.Applied _ -> answer(ApplyReply.of(migrations.report(id)));
+                            case Starter.Result.Overtaken _ ->
+                                CompletableFuture.completedFuture(Optional.<ApplyReply>empty());
+                            case Starter.Result.Unfit(String why) -> answer(refusal("%s", why));
                         },
                         term.loop());
     }

@@ -37,8 +37,13 @@ public final class RequestFence {
     /** To be called before the reply leaves. */
     ApplyReply answered(ApplyReply reply) {
         if (reply.problem().isPresent()) {
-            refusals++;
+            voidAllSent();
         }
         return reply;
+    }
+
+    /** A command that is still there just asks again. */
+    void voidAllSent() {
+        refusals++;
     }
 }

@@ -155,6 +155,12 @@ public final class Operator {
                         report.phase().hasEnded() ? CompletableFuture.completedFuture(report) : cancel(migration));
     }
 
+    /** {@code migration} is the number that a request which is being planned will get. */
+    public CompletableFuture<History> withdraw(String author, long migration) {
+        audit.cancelling(migration);
+        return run(MigrationApi.WITHDRAW, new MigrationApi.Withdraw(author));
+    }
+
     /** Returns once the migration has ended. */
     public CompletableFuture<MigrationReport> promote(long migration) {
         return askToPromote(migration).thenCompose(reply -> {

@@ -1,0 +1,59 @@
+package dev.shunt.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A command may be stopped while its request is planned, and the next one must not overlook that request. */
+class UnansweredRequestsTest {
+    private final Rehearsal rehearsal = new Rehearsal(1);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+    private final long version = cluster.state().journal().live().number();
+    private final long next = cluster.state().journal().lastMigration() + 1;
+
+    @Test
+    void aCancelReachesARequestThatIsBeingPlanned() {
+        CompletableFuture<Optional<MigrationReport>> begun = beginAndStopInPlanning();
+
+        var withdrawn = rehearsal.await(cluster.operator.withdraw("operator", next));
+
+        assertThat(withdrawn.migrations()).extracting(MigrationReport::phase).containsExactly(Phase.ROLLED_BACK);
+        assertThat(rehearsal.await(begun).orElseThrow().phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(cluster.state().journal().live().number()).isEqualTo(version);
+    }
+
+    @Test
+    void itSparesAColleaguesRequest() {
+        CompletableFuture<Optional<MigrationReport>> begun = beginAndStopInPlanning();
+
+        assertThat(rehearsal.await(cluster.operator.withdraw("colleague", next)).migrations())
+                .isEmpty();
+
+        assertThat(rehearsal
+                        .await(cluster.operator.follow(rehearsal.await(begun).orElseThrow()))
+                        .phase())
+                .isEqualTo(Phase.DONE);
+    }
+
+    private CompletableFuture<Optional<MigrationReport>> beginAndStopInPlanning() {
+        var planning = new CompletableFuture<Void>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.TakeSamples) {
+                    planning.complete(null);
+                }
+            }
+        });
+        var begun = cluster.operator.begin(Change.GREEN.target());
+        rehearsal.await(planning);
+        return begun;
+    }
+}
