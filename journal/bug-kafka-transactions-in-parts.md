@@ -56,7 +56,7 @@ nor an end once a later transaction has one.
 **Tests.** `CutsTest`, `KafkaSourceIT.aTableThatIsAddedDoesNotWaitForChangesOfOthersThatHaveLanded`.
 
 ## Long stalls, and stalls as a table is added
-**How it showed.** The review of the two fixes above found that a transaction still landed in parts, and its views were called fresh:
+**How it showed.** The two fixes above left these as known issues. A transaction still landed in parts, and its views were called fresh:
 - if a partition stalled for over a minute. The source then took the changes to be filtered out, and waited for no others for an hour;
 - if it was stalled as a table or a column was added, however briefly.
 

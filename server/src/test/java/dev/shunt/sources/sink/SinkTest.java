@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.sources.Sources;
 import dev.shunt.value.RowCursor;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The interleavings that a frozen node meets only by chance. */
 class SinkTest {
@@ -42,6 +46,23 @@ class SinkTest {
         assertThatThrownBy(() -> zombie.commit(1)).isInstanceOf(Halt.class);
         assertThat(amounts()).containsExactly(20L);
         assertThat(position()).contains(2);
+    }
+
+    /** After a restart of all, reads are served only once the shards have recovered. */
+    @Test
+    @ExpectedToFail(
+            value = "A source does not even connect to its origin until the cluster serves reads again",
+            withExceptions = AssertionError.class)
+    void aRunBeginsWhileTheShardsRecover() {
+        var recovering = (Database) Proxy.newProxyInstance(
+                Database.class.getClassLoader(), new Class<?>[] {Database.class}, (_, method, arguments) -> {
+                    assertThat(method.getReturnType())
+                            .as("it would wait for the shards")
+                            .isNotEqualTo(Snapshot.class);
+                    return method.invoke(database, arguments);
+                });
+
+        new Sink(recovering, register, register.read("feed"), _ -> {}).claim();
     }
 
     @Test
