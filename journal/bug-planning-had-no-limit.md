@@ -73,6 +73,10 @@ The two requests that killed the coordinator are refused.
 
 **Cost.** A constant of over 256 bytes is hashed whenever it is decoded or computed, and a new view's constants are computed once more. An edit with over 30 MB of them is refused.
 
+## A table that could not be read
+Trying that fix showed that a node of 3 GB took one table with 80 MB of defaults, and writes to it, but failed every backup. A scan carries the defaults, and a message may have 65 MiB.
+`BaseTables` now refuses to create a table with more. No backup can hold one. The test is `PlanningAllowanceTest.noHeapMakesRoomForATableThatCouldNotBeRead`.
+
 ## What is left
 It was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
 - **A plan of 40,000 tables** was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searches all tables for each of them.

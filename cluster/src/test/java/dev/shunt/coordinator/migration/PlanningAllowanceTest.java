@@ -166,6 +166,13 @@ class PlanningAllowanceTest {
     }
 
     @Test
+    void noHeapMakesRoomForATableThatCouldNotBeRead() {
+        String table = "CREATE TABLE u (%s);".formatted(each(36, "c%d TEXT DEFAULT repeat('x', 1900000)", ","));
+
+        assertThatThrownBy(() -> apply(AMPLE, table)).hasMessageContaining("neither read nor backed up");
+    }
+
+    @Test
     void aRestoreIsGivenLonger() {
         assertThat(apply(withChecksEvery(Duration.ofSeconds(10)), SMALL + subqueries(4))
                         .views())

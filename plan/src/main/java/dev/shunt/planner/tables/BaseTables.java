@@ -15,6 +15,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.parse.RenamingComments;
+import dev.shunt.value.RowCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ import java.util.stream.IntStream;
 
 /** Changes base tables without touching a row. What would need the rows tested or rewritten is refused. */
 public final class BaseTables {
+    /** A scan carries its table's defaults, and no message between nodes is longer. */
+    private static final long MAX_DEFAULT_BYTES = 65 << 20;
+
     private final boolean allowDataLoss;
     private final List<SourceFile> liveSources;
     private Optional<List<Renaming>> liveRenamings = Optional.empty();
@@ -76,6 +80,14 @@ public final class BaseTables {
         note(table.name(), Action.CREATE, "it starts empty");
         List<Expression.Constant> missing =
                 table.columns().stream().map(ColumnDefinition::defaultValue).toList();
+        long defaultBytes = missing.stream()
+                .mapToLong(constant -> RowCodec.encode(new Object[] {constant.value()}).length)
+                .sum();
+        if (defaultBytes > MAX_DEFAULT_BYTES) {
+            throw new Refusal(
+                    "Cannot create %s: its defaults take over %d bytes, and it could be neither read nor backed up. Give it smaller defaults."
+                            .formatted(table.name(), MAX_DEFAULT_BYTES));
+        }
         return new Writable(
                 table,
                 new Store.Table(id, table.primaryKey(), missing),
