@@ -107,7 +107,7 @@ class FoundedAgainIT {
         }
     }
 
-    /** Its checkpoints have the same numbers, and nothing in it is of one cluster alone. */
+    /** Its checkpoints may have the same numbers, and nothing in it is of one cluster alone. */
     @Test
     void norDoesTheFolderOfANodeThatNeverVotedAnswerInIt(@TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, 4)) {
@@ -131,7 +131,8 @@ class FoundedAgainIT {
 
             eventually(() -> assertThat(notesAt(cluster, 3)).hasSize(40));
             assertThat(notesAt(cluster, 3)).allMatch(row -> row.getFirst().startsWith("current"));
-            assertThat(cluster.folderOf(3).resolve("node.log")).content().contains("copied again or compared");
+            // The two clusters' last checkpoints do not always have the same numbers.
+            assertThat(cluster.folderOf(3).resolve("shards/unverified")).exists();
         }
     }
 
