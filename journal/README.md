@@ -232,6 +232,10 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [W2: a statement failed, but was committed](bug-error-after-commit.md)
 - [W3: a CTE hid the table that a dbt model read](bug-cte-hides-a-dbt-relation.md)
 - [W4, W12, W13, W14: a Kafka source's table was wrong](bug-kafka-source-goes-wrong.md)
+- [A source that read a table again deleted the rows that it rejected](bug-source-replay-loses-rows.md)
+- [A Kafka source passed over a gap when a table was put back](bug-kafka-table-put-back.md)
+- [Compaction tore Kafka's transactions](bug-kafka-compaction-tears-transactions.md)
+- [A Kafka source was called fresh behind an open transaction](bug-kafka-fresh-behind-open-transaction.md)
 - [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
 - [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
 - [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)

@@ -122,6 +122,18 @@ final class KafkaBroker implements AutoCloseable {
         }
     }
 
+    void configure(String topic, Map<String, String> settings) throws ExecutionException, InterruptedException {
+        List<AlterConfigOp> changes = settings.entrySet().stream()
+                .map(setting -> new AlterConfigOp(
+                        new ConfigEntry(setting.getKey(), setting.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
+        try (Admin admin = admin()) {
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes))
+                    .all()
+                    .get();
+        }
+    }
+
     void growTopic(String name, int partitions) throws ExecutionException, InterruptedException {
         try (Admin admin = admin()) {
             admin.createPartitions(Map.of(name, NewPartitions.increaseTo(partitions)))

@@ -170,6 +170,22 @@ class PostgresSourceTest {
     }
 
     @Test
+    void aRowThatIsRejectedInANewCopyStaysAsItWas() throws SQLException {
+        try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
+            server.follow("t");
+            List<String> before = server.rows("t");
+            server.execute(
+                    "UPDATE t SET v = 70000, note = repeat('b', 3000)", "VACUUM FULL t", "UPDATE t SET v = 70001");
+            eventually(() -> assertThat(server.rows("rejects")).anyMatch(row -> row.contains("of the copy")));
+            assertThat(server.rows("t")).isEqualTo(before);
+
+            server.execute("UPDATE t SET v = 2");
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(before);
+        }
+    }
+
+    @Test
     void tooManyStaleRowsToRememberAreCopiedAgainWhenOneIsNeeded() throws SQLException {
         try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
             server.follow("t");

@@ -45,6 +45,7 @@ public final class KafkaReader {
     private final Sink sink;
     private final BatchFetcher fetcher;
     private final TransactionWatch watch;
+    private final Holes holes;
     private final Optional<DatabaseTransactions> debezium;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
@@ -66,6 +67,7 @@ public final class KafkaReader {
         debezium = Optional.of(new DatabaseTransactions(spec.filtered().orElse(false)))
                 .filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
         watch = new TransactionWatch(fetcher, debezium);
+        holes = new Holes(fetcher, partitions -> consumer.endOffsets(partitions, PATIENCE));
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -125,14 +127,22 @@ public final class KafkaReader {
         TopicAdmin.Cleanup cleanup = admin.cleanupOf(topic);
         Offsets.Topic start =
                 committed.of(target, topic).orElseGet(() -> Offsets.Topic.unread(topic, admin.idOf(topic)));
+        // They may be of records that are gone, or later than those that would be read first.
+        if (start.next().isEmpty() && !sink.record().wasReset() && sink.holdsRows(target)) {
+            throw Halt.stopped(("table %s already holds rows, and this source has no position in %s for them; delete"
+                            + " them, or run shunt reset-source to read the topic over them")
+                    .formatted(target.name(), topic));
+        }
         List<String> added = start.next().isEmpty() ? List.of() : sink.addedColumns(target);
         if (!added.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
             throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot be given their %s;"
                             + " drop that again, or run shunt reset-source to fill it from the records that are left")
                     .formatted(topic, String.join(", ", added)));
         }
+        Optional<Replay> replay = Optional.empty();
         if (sink.record().wasReset() || !added.isEmpty()) {
             replaying = true;
+            replay = Optional.of(new Replay(target, start, added, cleanup));
             start = Offsets.Topic.unread(topic, start.id());
             sink.report(State.COPYING, "reading " + topic + " again", Optional.empty());
             // Any other topic may have lost the records of rows that are still wanted.
@@ -144,7 +154,7 @@ public final class KafkaReader {
                         .formatted(target.name(), topic));
             }
         }
-        return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start);
+        return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start, replay, holes);
     }
 
     private boolean hasLostItsBeginning(String topic) {
@@ -163,15 +173,24 @@ public final class KafkaReader {
         while (true) {
             long now = System.currentTimeMillis();
             assignPartitions();
-            Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
-            sink.noteEnd(now, () -> lag(committed, ends) == 0);
-            report(state(), assigned.size() + " partitions", lag(committed, ends));
+            // The consumer's would stop at an open transaction, behind which records may have been committed.
+            Map<TopicPartition, Long> ends = admin.endsOf(assigned);
+            if (scout.isEmpty() && hasOpenTransactionBelow(ends)) {
+                startScout();
+            }
+            sink.noteEnd(now, () -> committedLag(ends) == 0);
+            report(state(), assigned.size() + " partitions", committedLag(ends));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
                 poll();
             }
             commit();
         }
+    }
+
+    private boolean hasOpenTransactionBelow(Map<TopicPartition, Long> ends) {
+        return consumer.endOffsets(assigned, PATIENCE).entrySet().stream()
+                .anyMatch(stable -> stable.getValue() < ends.get(stable.getKey()));
     }
 
     /** The run goes on though the source is stopped, as it then notices at once if the stall ends. */
@@ -195,7 +214,7 @@ public final class KafkaReader {
 
     private void replay() {
         Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
-        for (long left = lag(offsets(), ends); left > 0 || readingCut; left = lag(offsets(), ends)) {
+        for (long left = lag(offsets(), ends); left > 0 || readingCut || hasOpenHoles(); left = lag(offsets(), ends)) {
             report(State.COPYING, "reading the topics again", left);
             if (scout.filter(ahead -> !ahead.isBusy()).isPresent() && !readingCut) {
                 // It may wait for a partition that is new.
@@ -209,6 +228,12 @@ public final class KafkaReader {
         sink.commit(offsets);
         committed = offsets;
         replaying = false;
+        topics.values().forEach(TopicProgress::finishReplay);
+    }
+
+    private boolean hasOpenHoles() {
+        holes.settle(partition -> placeIn(partition).offset());
+        return holes.areOpen();
     }
 
     private void assignPartitions() {
@@ -301,7 +326,7 @@ public final class KafkaReader {
         if (readingCut && shortOfCut().isEmpty()) {
             topics.values().forEach(TopicProgress::finishCut);
             readingCut = false;
-            if (!replaying) {
+            if (!replaying && !hasOpenHoles()) {
                 sink.endTransaction();
                 commit();
             }
@@ -351,7 +376,7 @@ public final class KafkaReader {
 
     /** Whether what has been taken must wait for more. */
     private boolean isHolding() {
-        return replaying || readingCut;
+        return replaying || readingCut || holes.areOpen();
     }
 
     private void commit() {
@@ -361,6 +386,7 @@ public final class KafkaReader {
             requireSameTopics();
             sink.commit(offsets);
             committed = offsets;
+            holes.clear();
         }
     }
 
@@ -370,16 +396,27 @@ public final class KafkaReader {
         return new Offsets(tables);
     }
 
-    /** How many offsets lie between these and the ends. */
+    /** How many offsets below the ends have not landed, apart from those that are known to be of open transactions. */
+    private long committedLag(Map<TopicPartition, Long> ends) {
+        return ends.entrySet().stream()
+                .mapToLong(end -> lacking(committed, end.getKey(), end.getValue())
+                        .minus(scout.map(ahead -> ahead.uncommitted(end.getKey(), end.getValue()))
+                                .orElse(OffsetSet.EMPTY))
+                        .size())
+                .sum();
+    }
+
+    /** How many offsets below the ends these lack. */
     private long lag(Offsets offsets, Map<TopicPartition, Long> ends) {
-        long lag = 0;
-        for (Map.Entry<TopicPartition, Long> end : ends.entrySet()) {
-            String topic = end.getKey().topic();
-            long next = offsets.of(topics.get(topic).target(), topic)
-                    .map(read -> read.next().get(end.getKey().partition()))
-                    .orElse(0L);
-            lag += Math.max(0, end.getValue() - next);
-        }
-        return lag;
+        return ends.entrySet().stream()
+                .mapToLong(end -> lacking(offsets, end.getKey(), end.getValue()).size())
+                .sum();
+    }
+
+    private OffsetSet lacking(Offsets offsets, TopicPartition partition, long end) {
+        return OffsetSet.below(end)
+                .minus(offsets.of(topics.get(partition.topic()).target(), partition.topic())
+                        .map(read -> read.landedIn(partition.partition()))
+                        .orElse(OffsetSet.EMPTY));
     }
 }

@@ -35,6 +35,14 @@ record OffsetSet(List<Long> edges) {
         return edges.isEmpty() ? 0 : edges.getLast();
     }
 
+    long size() {
+        long size = 0;
+        for (int edge = 0; edge < edges.size(); edge += 2) {
+            size += edges.get(edge + 1) - edges.get(edge);
+        }
+        return size;
+    }
+
     OffsetSet plus(OffsetSet other) {
         return combined(other, offset -> contains(offset) || other.contains(offset));
     }

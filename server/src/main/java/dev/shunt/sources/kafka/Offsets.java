@@ -30,6 +30,11 @@ record Offsets(Map<Integer, Topic> tables) {
             landed = Objects.requireNonNullElse(landed, Optional.empty());
         }
 
+        OffsetSet landedIn(int partition) {
+            return OffsetSet.below(next.getOrDefault(partition, 0L))
+                    .plus(new OffsetSet(landed.orElse(Map.of()).getOrDefault(partition, List.of())));
+        }
+
         static Topic unread(String name, String id) {
             return new Topic(name, id, Map.of(), Map.of(), System.currentTimeMillis(), Optional.empty());
         }

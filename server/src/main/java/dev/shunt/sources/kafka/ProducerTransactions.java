@@ -95,6 +95,14 @@ final class ProducerTransactions {
                 .collect(Collectors.toMap(share -> share.place.partition, share -> share.edges.getFirst(), Math::min));
     }
 
+    /** The records of the transactions whose markers have not been read. */
+    OffsetSet openIn(TopicPartition partition) {
+        return open.values().stream()
+                .filter(share -> share.place.partition.equals(partition))
+                .map(share -> new OffsetSet(share.edges))
+                .reduce(OffsetSet.EMPTY, OffsetSet::plus);
+    }
+
     /** The producers for which the last call of {@link #unfinished} had no answer. */
     Set<Long> doubtful() {
         return doubtful;

@@ -51,6 +51,11 @@ final class Scout {
         return busy;
     }
 
+    /** The records that were of open transactions when the partition ended at {@code end}. None until it has read that far. */
+    OffsetSet uncommitted(TopicPartition partition, long end) {
+        return next.getOrDefault(partition, 0L) >= end ? producers.openIn(partition) : OffsetSet.EMPTY;
+    }
+
     /**
      * Reads a little further, and gives a cut if it has come to one. Partitions that it leaves out have nothing to add.
      *

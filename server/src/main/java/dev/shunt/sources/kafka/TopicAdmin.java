@@ -40,7 +40,11 @@ final class TopicAdmin implements AutoCloseable {
      * @param keepsEveryKey whether the newest record of each key stays for ever, so that the topic is a whole table
      * @param tombstoneLife how long a tombstone surely stays, if compaction removes them
      */
-    record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife) {}
+    record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife) {
+        boolean compacts() {
+            return tombstoneLife.isPresent();
+        }
+    }
 
     /** A record's offset and time. */
     record Sent(long offset, long millis) {}

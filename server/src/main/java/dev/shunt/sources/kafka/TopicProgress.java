@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /** One topic on its way into its table, and how far each partition has been given to the sink. */
 final class TopicProgress {
@@ -27,9 +28,20 @@ final class TopicProgress {
     /** For the partitions that are being read up to a cut. Meanwhile {@link #next} only says how far that has got. */
     private final Map<Integer, Aim> aims = new HashMap<>();
 
+    private final Holes holes;
+    private Optional<Replay> replay;
+
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
 
-    TopicProgress(Target target, RecordDecoder decoder, TopicAdmin.Cleanup cleanup, Offsets.Topic start) {
+    TopicProgress(
+            Target target,
+            RecordDecoder decoder,
+            TopicAdmin.Cleanup cleanup,
+            Offsets.Topic start,
+            Optional<Replay> replay,
+            Holes holes) {
+        this.replay = replay;
+        this.holes = holes;
         this.target = target;
         this.decoder = decoder;
         this.cleanup = cleanup;
@@ -52,6 +64,10 @@ final class TopicProgress {
                 new TreeMap<>(leaderEpochs),
                 start.begunAtMillis(),
                 hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty());
+    }
+
+    void finishReplay() {
+        replay = Optional.empty();
     }
 
     boolean isUnread() {
@@ -122,12 +138,22 @@ final class TopicProgress {
             if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
                 upsert.row()[upsert.row().length - 1] = rowIds.of(record.partition(), record.offset());
             }
-            apply(effect, sink);
+            apply(record, effect, sink);
             return Optional.empty();
         } catch (Unreadable why) {
+            replay.ifPresent(again -> again.keepRowOf(record, () -> keyOfRejected(record), sink));
             sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
             return Optional.of(why);
         }
+    }
+
+    private Object[] keyOfRejected(ConsumerRecord<byte[], byte[]> record) {
+        if (!target.hasRowId()) {
+            return decoder.keyOfRejected(record.key(), record.value());
+        }
+        Object[] row = target.newRow();
+        row[row.length - 1] = rowIds.of(record.partition(), record.offset());
+        return row;
     }
 
     private static void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why, Sink sink) {
@@ -154,6 +180,7 @@ final class TopicProgress {
                                 + " shunt reset-source reads the topic again")
                         .formatted(start.name(), partition, from, offset - 1));
             }
+            holes.add(new TopicPartition(start.name(), partition), from, offset);
         }
         next.put(partition, offset);
         // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were
@@ -161,15 +188,20 @@ final class TopicProgress {
         leaderEpoch.ifPresent(epoch -> leaderEpochs.put(partition, epoch));
     }
 
-    private void apply(Effect effect, Sink sink) {
+    private Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Sink sink) {
+        return replay.isPresent()
+                ? replay.get().rowBefore(record, upsert, sink)
+                : Optional.of(sink.current(target, upsert.row()));
+    }
+
+    private void apply(ConsumerRecord<byte[], byte[]> record, Effect effect, Sink sink) {
         switch (effect) {
-            case Effect.Upsert upsert -> {
-                if (!upsert.unchanged().isEmpty()) {
-                    Object[] old = sink.current(target, upsert.row());
+            case Effect.Upsert upsert when upsert.unchanged().isEmpty() -> sink.add(target.upsert(upsert.row()));
+            case Effect.Upsert upsert ->
+                rowBefore(record, upsert, sink).ifPresent(old -> {
                     upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
-                }
-                sink.add(target.upsert(upsert.row()));
-            }
+                    sink.add(target.upsert(upsert.row()));
+                });
             case Effect.Delete delete -> sink.add(target.delete(delete.key()));
             case Effect.Truncate _ -> {
                 if (next.size() > 1) {

@@ -144,6 +144,9 @@ final class Copier {
             } catch (Unreadable why) {
                 String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
                 sink.reject(place, layout.describe("copy", tuple), why);
+                if (replaces) {
+                    sink.keep(target, () -> layout.key(tuple));
+                }
             }
             if (!replaces) {
                 sink.endTransaction();

@@ -150,18 +150,43 @@ public final class Sink implements AutoCloseable {
             throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
         }
         Optional<RowChange> pending = batch.latestLike(key);
-        Object[] row;
-        if (pending.isPresent()) {
-            row = pending.get().deletes() ? null : target.rowOf(pending.get());
-        } else {
-            try (RowCursor found = target.scanKeyOf(committed(), keyRow)) {
-                row = found.next();
-            }
+        Optional<Object[]> row = pending.isPresent()
+                ? pending.filter(change -> !change.deletes()).map(target::rowOf)
+                : committedRow(target, keyRow);
+        return row.orElseThrow(
+                () -> new Unreadable("it leaves a large value unchanged, but " + target.name() + " has no such row"));
+    }
+
+    /** Whether what has been added since the last commit leaves a row with this one's key. */
+    public boolean hasWritten(Target target, Object[] keyRow) {
+        return batch.latestLike(target.delete(keyRow))
+                .filter(change -> !change.deletes())
+                .isPresent();
+    }
+
+    /** The row with this one's key as of the last commit. */
+    public Optional<Object[]> committedRow(Target target, Object[] keyRow) {
+        try (RowCursor found = target.scanKeyOf(committed(), keyRow)) {
+            return Optional.ofNullable(found.next());
         }
-        if (row == null) {
-            throw new Unreadable("it leaves a large value unchanged, but " + target.name() + " has no such row");
+    }
+
+    /** Whether, as of the last commit, the last change of the row with this one's key may have been rejected. */
+    public boolean wasStale(Target target, Object[] keyRow) {
+        return record().staleRows().orElse(StaleRows.NONE).mayHold(target.delete(keyRow));
+    }
+
+    /** Puts a row back as it was at the last commit, in a table that is being replaced, as its new version is rejected. */
+    public void keep(Target target, Supplier<Object[]> keyRow) {
+        try {
+            RowChange key = target.delete(keyRow.get());
+            committedRow(target, keyRow.get()).map(target::upsert).ifPresent(row -> {
+                batch.repeat(() -> batch.add(row));
+                stale = stale.with(key);
+            });
+        } catch (Unreadable _) {
+            // No row has a key that is unreadable.
         }
-        return row;
     }
 
     public boolean holdsRows(Target target) {

@@ -1,0 +1,209 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceSpec.Format;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a Kafka source does about records that it cannot get, as they are compacted, expired or held up. */
+class KafkaGapsIT {
+    private static final String LEFT_OUT = "__debezium_unavailable_value";
+    private static final Map<String, String> COMPACTED =
+            Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0");
+
+    @TempDir
+    private static Path folder;
+
+    private static String graph = SourceRig.REJECTS + """
+            CREATE TABLE widened (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE lengthened (id INT PRIMARY KEY, v INT);
+            CREATE TABLE renewed (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE kept (id INT PRIMARY KEY);
+            CREATE TABLE returning_later (id INT PRIMARY KEY);
+            CREATE TABLE held (id INT PRIMARY KEY);
+            CREATE TABLE torn (id INT PRIMARY KEY);
+            """;
+    private static KafkaBroker broker;
+    private static SourceRig rig;
+    private static Producer<String, String> producer;
+
+    @BeforeAll
+    static void start() throws IOException {
+        broker = new KafkaBroker(folder.resolve("kafka"));
+        rig = new SourceRig(LocalCluster.start(folder, 1));
+        rig.cluster.apply(graph);
+        producer = broker.producer(Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        producer.close();
+        rig.close();
+        broker.close();
+    }
+
+    @AfterEach
+    void forgetSources() {
+        rig.forgetAll();
+    }
+
+    @Test
+    void aNewColumnLosesNeitherALargeValueThatWasCompactedNorARowWhoseLastRecordIsRejected() throws Exception {
+        createWhole("widened");
+        change("widened", 1, "1", "large");
+        change("widened", 1, "2", LEFT_OUT);
+        change("widened", 2, "1", "readable");
+        change("widened", 2, "1.5", "unreadable");
+        change("widened", 3, "1", "last");
+        follow("widened", Format.DEBEZIUM);
+        rig.awaitRows("SELECT * FROM widened ORDER BY id", "1 2 large", "2 1 readable", "3 1 last");
+        compact("widened", "1", "2");
+
+        edit("widened (id INT PRIMARY KEY, v INT, body TEXT", ", w INT DEFAULT 0");
+        rig.awaitRows("SELECT * FROM widened ORDER BY id", "1 2 large 5", "2 1 readable 0", "3 1 last 5");
+    }
+
+    @Test
+    void aNewColumnWhoseValueWasCompactedIsNotFilledWithItsDefault() throws Exception {
+        createWhole("lengthened");
+        change("lengthened", 1, "1", "large");
+        change("lengthened", 1, "2", LEFT_OUT);
+        follow("lengthened", Format.DEBEZIUM);
+        rig.awaitRows("TABLE lengthened", "1 2");
+        compact("lengthened", "1");
+
+        edit("lengthened (id INT PRIMARY KEY, v INT", ", body TEXT DEFAULT 'none'");
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'lengthened%'", "1");
+        rig.awaitRows("TABLE lengthened", "1 2 none");
+    }
+
+    @Test
+    void aResetLeavesARowWhoseLargeValueWasCompacted() throws Exception {
+        createWhole("renewed");
+        change("renewed", 1, "1", "large");
+        change("renewed", 1, "2", LEFT_OUT);
+        follow("renewed", Format.DEBEZIUM);
+        rig.awaitRows("TABLE renewed", "1 2 large");
+        compact("renewed", "1");
+
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'renewed%'", "1");
+        rig.awaitRows("TABLE renewed", "1 2 large");
+    }
+
+    @Test
+    void aTableThatIsPutBackIsNotFollowedOverAGap() throws Exception {
+        broker.createTopic("kept", 1);
+        broker.createTopic("returning_later", 1);
+        var both = new SourceSpec(
+                Map.of("kept", "kept", "returning_later", "returning_later"),
+                Optional.empty(),
+                Optional.empty(),
+                SourceRig.topic(broker, "kept", Format.JSON, Optional.empty()).kafka());
+        send("returning_later", "1", "{\"id\": 1}");
+        rig.declare(Map.of("source", both));
+        rig.awaitRows("TABLE returning_later", "1");
+        follow("kept", Format.JSON);
+        send("kept", "1", "{\"id\": 1}");
+        rig.awaitRows("TABLE kept", "1");
+        send("returning_later", "1", null);
+        broker.deleteRecordsBefore("returning_later", 2);
+
+        rig.declare(Map.of("source", both));
+        rig.await("source", State.STOPPED, "returning_later already holds rows");
+        rig.query("DELETE FROM returning_later RETURNING id");
+        send("returning_later", "2", "{\"id\": 2}");
+        rig.admin.resetSource("source");
+        rig.awaitRows("TABLE returning_later", "2");
+    }
+
+    @Test
+    void whatIsCommittedBehindAnOpenTransactionCountsAsLagAndItsOwnRecordsDoNot() throws Exception {
+        broker.createTopic("held", 1);
+        try (Producer<String, String> slow =
+                broker.producer(Map.of("transactional.id", "slow", "transaction.timeout.ms", 600_000))) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(new ProducerRecord<>("held", "{\"id\": 1}")).get();
+            follow("held", Format.JSON);
+            rig.await("source", State.STREAMING, "");
+
+            send("held", null, "{\"id\": 2}");
+            eventually(() -> assertThat(rig.status("source").lagSeconds()).isGreaterThan(3));
+            eventually(() -> assertThat(rig.status("source").lag()).contains(1L));
+            slow.abortTransaction();
+        }
+        rig.awaitRows("TABLE held", "2");
+        eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+    }
+
+    @Test
+    void aTransactionThatCompactionTookARecordFromWaitsForTheOneThatReplacedIt() throws Exception {
+        String change = """
+                {"op":"c","source":{"name":"mill","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
+        String boundary = "{\"status\":\"%s\",\"id\":\"%s\"}";
+        createWhole("torn");
+        broker.createTopic("mill.transaction", 1);
+        send("torn", "1", change.formatted(7, 1));
+        send("torn", "2", change.formatted(7, 2));
+        send("mill.transaction", null, boundary.formatted("END", "7:600"));
+        send("mill.transaction", null, boundary.formatted("BEGIN", "8:450"));
+        send("torn", "1", change.formatted(8, 1));
+        compact("torn", "1");
+        follow("torn", Format.DEBEZIUM);
+        rig.await("source", State.COPYING, "partitions");
+        // The first would land after a second.
+        Thread.sleep(Duration.ofSeconds(4));
+        assertThat(rig.query("TABLE torn")).isEmpty();
+
+        send("mill.transaction", null, boundary.formatted("END", "8:700"));
+        rig.awaitRows("SELECT * FROM torn ORDER BY id", "1", "2");
+    }
+
+    /** A compacted topic that keeps every record until it is told to {@link #compact}. */
+    private static void createWhole(String topic) throws Exception {
+        broker.createTopic(topic, 1, Map.of("cleanup.policy", "compact"));
+    }
+
+    /** Until one record is left of each of these keys. Only a segment that has been followed by another is compacted. */
+    private static void compact(String topic, String... keys) throws Exception {
+        broker.configure(topic, COMPACTED);
+        eventually(() -> {
+            var _ = producer.send(new ProducerRecord<>(topic, "0", null));
+            assertThat(broker.keys(topic)).containsOnlyOnce(keys);
+        });
+    }
+
+    private static void edit(String columns, String more) {
+        graph = graph.replace(columns, columns + more);
+        rig.cluster.apply(graph);
+    }
+
+    private static void follow(String topic, Format format) {
+        rig.declare(Map.of("source", SourceRig.topic(broker, topic, format, Optional.of("rejects"))));
+    }
+
+    private static void change(String topic, int id, String v, String body) throws Exception {
+        send(topic, "" + id, """
+                {"op":"u","after":{"id":%d,"v":%s,"body":"%s","w":5}}""".formatted(id, v, body));
+    }
+
+    private static void send(String topic, String key, String value) throws Exception {
+        producer.send(new ProducerRecord<>(topic, key, value)).get();
+    }
+}

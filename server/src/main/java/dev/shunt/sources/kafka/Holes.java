@@ -1,0 +1,82 @@
+package dev.shunt.sources.kafka;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * The offsets of compacted topics at which the consumer was given no record. Compaction removes a record in favour of a later
+ * one, which may lie beyond the cut or the replay that is being read. That is not whole until the later one has been read too.
+ */
+final class Holes {
+    private final BatchFetcher fetcher;
+    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds;
+    /** By partition, the first that has not been looked into. */
+    private final Map<TopicPartition, Long> first = new HashMap<>();
+    /** By partition, the offset after the last. */
+    private final Map<TopicPartition, Long> end = new HashMap<>();
+    /** By partition, the offset below which the later records lie. */
+    private final Map<TopicPartition, Long> owed = new HashMap<>();
+
+    /** Compaction heeds no record beyond the {@code stableEnds}, where the first open transactions begin. */
+    Holes(BatchFetcher fetcher, Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds) {
+        this.fetcher = fetcher;
+        this.stableEnds = stableEnds;
+    }
+
+    void add(TopicPartition partition, long from, long to) {
+        first.merge(partition, from, Math::min);
+        end.merge(partition, to, Math::max);
+    }
+
+    /** Forgets those that have not been looked into. */
+    void clear() {
+        first.clear();
+        end.clear();
+    }
+
+    /** Looks into the new ones. {@code next} gives the first offset of a partition that has not been read. */
+    void settle(ToLongFunction<TopicPartition> next) {
+        Set<TopicPartition> compacted = compacted();
+        if (!compacted.isEmpty()) {
+            owed.putAll(stableEnds.apply(compacted));
+        }
+        clear();
+        owed.entrySet().removeIf(debt -> next.applyAsLong(debt.getKey()) >= debt.getValue());
+    }
+
+    /** Whether, when they were last settled, a record that had replaced one may have been unread. */
+    boolean areOpen() {
+        return !owed.isEmpty();
+    }
+
+    /** Markers and aborted records leave holes too, and only the batches tell those apart. */
+    private Set<TopicPartition> compacted() {
+        var found = new HashSet<TopicPartition>();
+        var expected = new HashMap<>(first);
+        try {
+            fetcher.fetchAll(first, end, (partition, batch) -> {
+                long from = expected.put(partition, batch.nextOffset());
+                if (from < end.get(partition) && lacksRecords(batch, from)) {
+                    found.add(partition);
+                    // No more of it need be fetched.
+                    end.put(partition, from);
+                }
+            });
+        } catch (OffsetOutOfRangeException _) {
+            found.addAll(first.keySet());
+        }
+        return found;
+    }
+
+    private static boolean lacksRecords(RecordBatch batch, long expected) {
+        Integer records = batch.countOrNull();
+        return batch.baseOffset() > expected || records == null || records < batch.nextOffset() - batch.baseOffset();
+    }
+}

@@ -1,0 +1,68 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * What a table's old rows give to a topic that is read again. Compaction keeps only the last record of a key. If that leaves
+ * out a large value, or is rejected, the old row is all that there is of it.
+ */
+final class Replay {
+    private final Target target;
+    private final Offsets.Topic before;
+    private final List<String> added;
+    private final boolean compacted;
+
+    /**
+     * @param before how far the old rows had got, which is nowhere after a reset
+     * @param added the columns that the old rows were never given
+     */
+    Replay(Target target, Offsets.Topic before, List<String> added, TopicAdmin.Cleanup cleanup) {
+        this.target = target;
+        this.before = before;
+        this.added = added;
+        compacted = cleanup.compacts();
+    }
+
+    /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
+    Optional<Object[]> rowBefore(ConsumerRecord<?, ?> record, Effect.Upsert upsert, Sink sink) {
+        Object[] row = upsert.row();
+        Optional<String> lacking = upsert.unchanged().stream()
+                .map(target.columnNames()::get)
+                .filter(added::contains)
+                .findFirst();
+        if (compacted && hadLanded(record) && !sink.wasStale(target, row)) {
+            // If the old row has a later value, the record that brought it is yet to come, or one that leaves it out.
+            Optional<Object[]> old = sink.committedRow(target, row);
+            if (old.isPresent() ? lacking.isEmpty() : !sink.hasWritten(target, row)) {
+                return old;
+            }
+        }
+        if (lacking.isPresent() && !sink.hasWritten(target, row)) {
+            throw new Unreadable(
+                    "it leaves %s unchanged, but the topic no longer has its value".formatted(lacking.get()));
+        }
+        return Optional.of(sink.current(target, row));
+    }
+
+    /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further. */
+    void keepRowOf(ConsumerRecord<?, ?> record, Supplier<Object[]> keyRow, Sink sink) {
+        try {
+            Object[] key = keyRow.get();
+            if (!sink.hasWritten(target, key) || (hadLanded(record) && !sink.wasStale(target, key))) {
+                sink.keep(target, () -> key);
+            }
+        } catch (Unreadable _) {
+            // No row has a key that is unreadable.
+        }
+    }
+
+    private boolean hadLanded(ConsumerRecord<?, ?> record) {
+        return before.landedIn(record.partition()).contains(record.offset());
+    }
+}
