@@ -189,6 +189,8 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
 - [A saved plan dropped a later table with the same text](bug-saved-plan-drops-a-later-table.md)
 - [A suspended restore woke up and dropped later tables](bug-suspended-restore.md)
+- [A hold changed the live sources](bug-hold-changes-sources.md)
+- [Reverting a rename lost the values if the name had a line break](bug-revert-of-an-odd-name.md)
 - [`cancel` missed a request that was still being planned](bug-cancel-misses-a-request.md)
 - [A change of a user failed with "nothing was committed", and was made](bug-user-changed-despite-an-error.md)
 - [Ctrl-C before the first reply left an edit that could not be taken back](bug-apply-killed-before-its-reply.md)

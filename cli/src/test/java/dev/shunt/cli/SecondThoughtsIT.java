@@ -226,6 +226,33 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void aHoldChangesNoSource() throws IOException {
+        Path folder = cluster.graph(orders("", 0));
+        Files.writeString(folder.resolve("shunt.toml"), """
+                [sources.shop]
+                tables = { orders = "orders" }
+                kafka = { brokers = "localhost:1", format = "json" }
+                """);
+
+        Result result = cluster.shunt("apply", folder.toString(), "--yes", "--hold");
+
+        assertThat(admin.status().sources()).isEmpty();
+        assertThat(result.exit()).isEqualTo(Exit.REFUSED);
+        assertThat(admin.status().migrations()).isEmpty();
+    }
+
+    @Test
+    void aRenameToANameWithALineBreakIsRevertedWithItsValues() throws SQLException {
+        apply("CREATE TABLE prices (id INT PRIMARY KEY, p INT);", LOSSY);
+        execute("INSERT INTO prices VALUES (1, 7)");
+        apply("CREATE TABLE prices (id INT PRIMARY KEY, \"Unit\nprice\" /* renamed from p */ INT, q INT);", LOSSY);
+
+        assertThat(cluster.shunt("revert", "--yes", "--allow-data-loss").exit()).isZero();
+
+        assertThat(query("SELECT p FROM prices")).isEqualTo("7");
+    }
+
+    @Test
     void aBaseThatCannotBeWrittenStopsAnApplyBeforeItBegins() throws IOException {
         apply(orders("", 0), LOSSY);
         Path folder = cluster.graph(KEPT);

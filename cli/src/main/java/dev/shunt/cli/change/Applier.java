@@ -6,6 +6,7 @@ import dev.shunt.admin.Problem;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;
@@ -147,6 +148,13 @@ final class Applier {
     }
 
     private int run(PreparedChange change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
+        if (change.request().options().hold()
+                && !change.settings().planSources(client).isEmpty()) {
+            return cluster.fail(new Problem(
+                    Problem.Kind.REFUSED,
+                    "Changes to sources cannot be held. Nothing was changed. Hold this with the sources as they are live,"
+                            + " and apply the new shunt.toml once it is promoted."));
+        }
         change.settings().checkSources(client);
         String token = UUID.randomUUID().toString();
         Optional<Tracker> tracker = change.tracker().get();
@@ -187,7 +195,7 @@ final class Applier {
                 base -> base.began(begun.id(), token, change.ownEdits().get()));
         MigrationReport outcome = watching.follow(begun, client);
         tracker.ifPresent(base -> base.ended(outcome));
-        if (Exit.of(outcome) == Exit.DONE) {
+        if (outcome.phase() == Phase.DONE) {
             SourceFollowUp.run(outcome, change.settings(), client, cluster);
             noteSources(change, tracker);
         }

@@ -26,7 +26,9 @@ public final class DefinitionParser {
             Keywords.words("unique check references generated deferrable initially like include");
     private static final Set<String> STORAGE_OPTIONS = Keywords.words("inherits partition using with tablespace");
 
-    static final Pattern RENAMED = Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(.+?)\\s*\\*/");
+    /** A quoted name may hold a line break. */
+    static final Pattern RENAMED =
+            Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(\"(?:[^\"]|\"\")*+\"|.+?)\\s*\\*/");
 
     private final Tokens tokens;
 
