@@ -14,6 +14,12 @@ transactions of a snapshot from before it. One that sends nothing cannot be wait
 **Cost.** A source that has caught up makes one more query for each transaction, or for each run of them that has come meanwhile. An idle one reads the catalog
 every 5 s. While the standby stalls, the source lags, and says so.
 
+## The other way round
+With `synchronous_commit` off, queries see a transaction before it is written. A reading was placed at the end of the written log, and so before a transaction that it showed.
+A new partition or column was then noted too early, and the checks for new ones were skipped. It showed as a rare failure of `OriginChangesTest`, with a row that the origin had truncated.
+Such a reading now has the place of the last record that was inserted. The source takes a transaction number there, so that the server soon writes its log that far.
+The test is in `OriginChangesTest`. It costs up to three times `wal_writer_delay` when a `TRUNCATE`, a partition or a column is seen ahead of the stream.
+
 ## What is left
 If `synchronous_standby_names` has `*` or `shunt`, the server may be waiting for the source itself. It then shows the transaction only after the source has confirmed it,
 and the source confirms only what it has committed. To wait would hang the origin's writers for good. To confirm without committing would give up the position, and the copy

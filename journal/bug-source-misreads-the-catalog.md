@@ -11,6 +11,7 @@ None needs a fault. Those marked * were found beside them, while they were mende
 | `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED`, in one transaction | A streamed truncation explained any file of its transaction | The file must have been made by `TRUNCATE`; see below |
 | A followed partition was detached, changed and attached again. *So was its parent. *A plain table was a partition for a while | Nothing was noted of the table's own place | `Coverage` has the transactions that wrote the columns of the table and of each ancestor. Attaching writes all of them, so one must remain |
 | *An ancestor was in the publication for a while, and changes were sent as its own | The catalog keeps no trace | A change to an ancestor in the stream has the table copied |
+| *A partition that is published through its parent was named with a row filter for a while. *A filtered table's schema was published for a while | The publication's other rows were unchanged | The server's count of rows deleted from publications must be unchanged too, for such tables only |
 | A column was added, filled, dropped and added again. *Or renamed, and its name used again | A new column with no default was NULL wherever the stream had not said otherwise | The stream's rows must have had the first few of the new columns, under their present names |
 
 **Telling a truncation from a rewrite.** Both leave a new file and the same `xmin`. But files are numbered from the counter of OIDs. `TRUNCATE` gives the next
@@ -20,6 +21,13 @@ To count the rows instead would cost a scan, and miss an update.
 
 **Tests.** `OriginChangesTest` has each case, and also those that must still cost no copy: a `TRUNCATE` with a load, a new partition, several new columns.
 
-**Cost.** The position has one more field, which older releases skip. A table whose position lacks it is copied once, which also mends those that these bugs left wrong.
+**Cost.** The position has two more fields, which older releases skip. A table whose position lacks them is copied once, which also mends those that these bugs left wrong.
 A `TRUNCATE` costs a copy if two other OIDs are taken in that instant, or if the table is reindexed before the source has looked. So does an edit of all
 columns at once, and a new shared column beside one that is dropped.
+A partition that is followed by itself and published through its parent is copied when any table leaves any publication of its database, and a table with
+a row filter when any schema does. Both are copied when such a count is reset, as by a crash.
+
+## What is left
+A row filter that is given or lifted by a second entry in the publication, and taken back between two looks, leaves nothing in the catalog, and the stream has
+no word of the rows that it left out. The statistics are the only trace. They come some seconds late, and the table is wrong until then. With `track_counts` off, or
+if the server crashes before it has a count other than 0, they never come. `OriginChangesTest` shows that. To name each followed table in the publication, without a filter, avoids it.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes at a PostgreSQL origin that its stream does not tell of. In the tables of cases, {@code /} ends a transaction. */
 @Tag("long")
@@ -128,6 +129,42 @@ class OriginChangesTest {
             server.declare("t");
             server.catchUp();
             assertThat(server.rows("t")).containsExactly("2 2");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            r                | TABLE t WHERE (id < 0)  | TABLE t                 | 3 | 3
+            t WHERE (id < 5) | TABLES IN SCHEMA public | TABLES IN SCHEMA public | 7 | 2
+            """)
+    void aRowFilterThatWasAnotherForAWhileHasTheTableCopiedAgain(
+            String published, String added, String dropped, int id, int rows) throws SQLException {
+        try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE " + published)) {
+            server.follow("t");
+            server.pause();
+            server.execute(
+                    "ALTER PUBLICATION shunt ADD " + added,
+                    "INSERT INTO t VALUES (%d, 0)".formatted(id),
+                    "ALTER PUBLICATION shunt DROP " + dropped,
+                    "SELECT pg_stat_force_next_flush()");
+            server.declare("t");
+            server.catchUp();
+            eventually(() -> assertThat(server.rows("t")).hasSize(rows));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the server's statistics tell of a row filter that was given and taken back",
+            withExceptions = AssertionError.class)
+    void aRowFilterThatWasAnotherForAWhileIsNoticedWithoutStatistics() throws SQLException {
+        try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE r")) {
+            server.follow("t");
+            server.execute("SET track_counts = off", """
+                    ALTER PUBLICATION shunt ADD TABLE t WHERE (id < 0); INSERT INTO t VALUES (3, 3);
+                    ALTER PUBLICATION shunt DROP TABLE t""");
+            server.catchUp();
+            assertThat(server.rows("t")).hasSize(3);
         }
     }
 
@@ -288,6 +325,26 @@ class OriginChangesTest {
         try (var server = new FollowedServer(HERE, NARROW)) {
             server.follow("t");
             server.execute(changes);
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(server.query("SELECT id, v FROM t"));
+        }
+    }
+
+    @Test
+    void aChangeThatIsSeenBeforeItIsWrittenIsJudgedWhenTheStreamHasBroughtIt() throws IOException, SQLException {
+        try (Postgres own = Postgres.ofItsOwn();
+                var server = new FollowedServer(own, HERE, NARROW)) {
+            server.follow("t");
+            server.execute(
+                    "ALTER SYSTEM SET wal_writer_delay = '10s'",
+                    "SELECT pg_reload_conf()",
+                    "UPDATE t SET o = 1",
+                    "CHECKPOINT",
+                    "SELECT pg_sleep(1)");
+            server.execute(
+                    "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT");
+            // An idle source looks every 5 s.
+            server.execute("SELECT pg_sleep(7)", "ALTER SYSTEM RESET wal_writer_delay", "SELECT pg_reload_conf()");
             server.catchUp();
             assertThat(server.rows("t")).isEqualTo(server.query("SELECT id, v FROM t"));
         }

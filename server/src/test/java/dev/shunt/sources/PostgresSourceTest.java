@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL source at moments that only a test which holds its commits can choose. */
 class PostgresSourceTest {
@@ -38,6 +39,37 @@ class PostgresSourceTest {
             CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
             INSERT INTO t VALUES (-1, 1, repeat('a', 3000)), (1, 1, repeat('a', 3000));
             CREATE PUBLICATION shunt FOR TABLE t WHERE (id > 0)""";
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy replaces all rows, and has none for a reject",
+            withExceptions = AssertionError.class)
+    void aRowWhoseChangeWasRejectedOutlastsACopy() throws SQLException {
+        try (var server = new FollowedServer("""
+                CREATE TABLE t (id INT PRIMARY KEY, v INT);
+                CREATE TABLE rejects (source TEXT, place TEXT, record TEXT, reason TEXT, PRIMARY KEY (source, place));""", """
+                CREATE TABLE t (id INT PRIMARY KEY, v BIGINT); INSERT INTO t VALUES (1, 1); CREATE PUBLICATION shunt FOR TABLE t""")) {
+            server.follow("t");
+            server.execute("UPDATE t SET v = 5000000000", "VACUUM FULL t");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 1");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the catalog can be judged only after the TRUNCATE", withExceptions = AssertionError.class)
+    void whatCameBeforeAnUnreadableRecordIsCommittedThoughATruncationFollows() throws SQLException {
+        try (var server = new FollowedServer(
+                "CREATE TABLE t (id INT PRIMARY KEY, v INT);",
+                "CREATE TABLE t (id INT PRIMARY KEY, v BIGINT); CREATE PUBLICATION shunt FOR TABLE t")) {
+            server.follow("t");
+            server.pause();
+            server.execute("INSERT INTO t VALUES (1, 1)", "INSERT INTO t VALUES (2, 5000000000)", "TRUNCATE t");
+            server.declare("t");
+            server.await(State.STOPPED, "cannot read");
+            assertThat(server.rows("t")).containsExactly("1 1");
+        }
+    }
 
     @Test
     void aTimeWithAZoneBecomesUtc() throws SQLException {

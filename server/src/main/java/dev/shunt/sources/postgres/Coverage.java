@@ -32,12 +32,14 @@ record Coverage(
      * @param types for each column that is not text, a digest of its type, with the labels and fields that this holds
      * @param lineage for the table and each that it is a partition of, the transactions that last wrote the rows of its
      *     columns. To attach or detach a table writes them all. Without it the table is copied again.
+     * @param withdrawals a count that moves if the table may have had another row filter for a while
      */
     record Structure(
             String key,
             Map<Long, Long> attachments,
             Map<String, String> types,
-            @Since(2) Optional<Map<Long, List<Long>>> lineage) {}
+            @Since(2) Optional<Map<Long, List<Long>>> lineage,
+            @Since(2) Optional<Long> withdrawals) {}
 
     /**
      * How the catalog stood at one time.
@@ -78,6 +80,9 @@ record Coverage(
         return later.hasItsName
                 && later.unsent.isEmpty()
                 && hasSameLineageAs(later.coverage)
+                && structure
+                        .flatMap(Structure::withdrawals)
+                        .equals(later.coverage.structure.flatMap(Structure::withdrawals))
                 && structure.map(Structure::key).equals(later.coverage.structure.map(Structure::key))
                 && later.coverage
                         .attachments()

@@ -145,7 +145,7 @@ final class GapWatch {
     private Readings locate(Map<Origin, Coverage.Reading> first, Position position) throws SQLException {
         Map<Origin, Coverage.Reading> before = first;
         for (int readings = 1; readings < MOST_READINGS; readings++) {
-            long end = server.endOfLog();
+            long end = server.endOfUnwrittenLog();
             visible = Optional.of(VisibleTransactions.now(server));
             Map<Origin, Coverage.Reading> after = read(position);
             if (after.equals(before)) {

@@ -25,7 +25,7 @@ record OriginCatalog(Connection connection, String publication) {
                 c.oid = to_regclass(?), concat((%s)),
                 (SELECT string_agg(DISTINCT attrelid || '/' || a.xmin, ',') FROM line JOIN pg_class l USING (oid)
                  JOIN pg_attribute a ON attrelid = l.oid AND attnum > 0 AND NOT attisdropped
-                 WHERE l.oid = c.oid OR l.relkind = 'p')
+                 WHERE l.oid = c.oid OR l.relkind = 'p'), %s
             FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p'
               AND c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))""";
 
@@ -34,6 +34,15 @@ record OriginCatalog(Connection connection, String publication) {
             (SELECT string_agg(n.oid || '/' || d.xmin, ',' ORDER BY n.oid, objid) FROM pg_publication_namespace n
              JOIN pg_depend d ON refobjid = pnnspid AND refclassid = 'pg_namespace'::regclass
              WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid IN (TABLE line))""";
+
+    /**
+     * Publishing a table's schema lifts its row filter, and naming a partition that is published through an ancestor can give
+     * it one. If that is taken back, only the statistics have a trace: they count the rows deleted from any publication.
+     */
+    private static final String WITHDRAWALS = """
+            coalesce((SELECT CASE WHEN prqual IS NULL THEN 0 ELSE pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass) END
+                    FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
+                CASE WHEN relispartition AND NOT puballtables THEN pg_stat_get_tuples_deleted('pg_publication_rel'::regclass) ELSE 0 END)""";
 
     /** A constraint outlasts REINDEX CONCURRENTLY, which its index does not. */
     private static final String KEY = """
@@ -95,10 +104,11 @@ record OriginCatalog(Connection connection, String publication) {
     /** {@code name} is the table's in the declaration. Partitions that {@code earlier} lacks are new. */
     Coverage.Reading read(long oid, String name, Coverage earlier) throws SQLException {
         String table = Long.toString(oid);
-        String schemas = connection.getMetaData().getDatabaseMajorVersion() >= 15 ? SCHEMAS : "NULL";
-        List<String[]> published =
-                Server.query(connection, MEMBERSHIP.formatted(schemas, KEY), table, name, publication, table);
-        String[] root = published.isEmpty() ? new String[] {"", "f", "", ""} : published.getFirst();
+        String membership = connection.getMetaData().getDatabaseMajorVersion() >= 15
+                ? MEMBERSHIP.formatted(SCHEMAS, KEY, WITHDRAWALS)
+                : MEMBERSHIP.formatted("NULL", KEY, "0");
+        List<String[]> published = Server.query(connection, membership, table, name, publication, table);
+        String[] root = published.isEmpty() ? new String[] {"", "f", "", "", "0"} : published.getFirst();
 
         var attachments = new TreeMap<Long, Long>();
         var files = new TreeMap<Long, Long>();
@@ -129,7 +139,8 @@ record OriginCatalog(Connection connection, String publication) {
                         UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
             }
         }
-        var structure = new Coverage.Structure(root[2], attachments, types, Optional.of(lineage(root[3])));
+        var structure =
+                new Coverage.Structure(root[2], attachments, types, Optional.of(lineage(root[3])), number(root[4]));
         return new Coverage.Reading(
                 new Coverage(root[0], files, numbers, Optional.of(structure)),
                 "t".equals(root[1]),

@@ -81,6 +81,17 @@ final class Server implements AutoCloseable {
         return LogSequenceNumber.valueOf(query(sql).getFirst()[0]).asLong();
     }
 
+    /**
+     * A place after all that queries can see: an asynchronous commit is seen before it is written. This takes a transaction
+     * number, whose commit has the server write its log beyond that place, so that the stream reaches it.
+     */
+    long endOfUnwrittenLog() throws SQLException {
+        String sql = """
+                SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+                    WHEN set_config('synchronous_commit', 'off', true) || txid_current() <> '' THEN pg_current_wal_insert_lsn() END""";
+        return LogSequenceNumber.valueOf(query(sql).getFirst()[0]).asLong();
+    }
+
     @Override
     public void close() throws SQLException {
         control.close();
