@@ -143,6 +143,25 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void aPlanThatWasSavedWithABaseRunsOnlyOnItsOwnCluster(@TempDir Path elsewhere) throws IOException {
+        Path folder = cluster.graph(orders("", 0));
+        assertThat(cluster.shunt("apply", folder.toString(), "--yes", "--track").exit())
+                .isZero();
+        Files.writeString(folder.resolve("more.sql"), "CREATE TABLE more (id INT PRIMARY KEY);");
+        String plan = elsewhere.resolve("more.plan").toString();
+        assertThat(cluster.shunt("plan", folder.toString(), "--out", plan).exit())
+                .isZero();
+
+        try (LocalCluster staging = LocalCluster.start(elsewhere, 1)) {
+            staging.apply(orders("", 0));
+            assertThat(staging.shunt("apply", plan).exit()).isEqualTo(Exit.REFUSED);
+        }
+
+        assertThat(cluster.shunt("apply", plan).exit()).isZero();
+        assertThat(live()).contains("more");
+    }
+
+    @Test
     void takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt() {
         String good = orders(", note TEXT", 0);
         String bad = orders("", 0);

@@ -97,9 +97,16 @@ final class Applier {
     /** It was reviewed when it was saved, so nothing is asked. */
     int apply(SavedPlan saved, AdminClient client, ClusterOptions cluster) {
         flags.refuseAny();
-        Optional<Tracker> tracker = saved.baseFile()
-                .map(path -> new BaseFile(Path.of(path)))
-                .filter(file -> file.exists() && saved.request().edits().isPresent())
+        Optional<BaseFile> baseFile = saved.baseFile().map(path -> new BaseFile(Path.of(path)));
+        if (baseFile.isPresent()
+                && client.graphId()
+                        .filter(id -> baseFile.get().isFor(id, saved.request().sources()))
+                        .isEmpty()) {
+            return cluster.fail(new Problem(
+                    Problem.Kind.REFUSED, "The plan was made for another cluster.\nNothing was changed. Plan again."));
+        }
+        Optional<Tracker> tracker = baseFile.filter(
+                        file -> file.exists() && saved.request().edits().isPresent())
                 .map(file -> new Tracker(file, client));
         tracker.ifPresent(base -> base.file().checkWritable());
         return run(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Where a folder keeps its base for one cluster: in {@code .shunt}, which git is told to ignore. */
 public record BaseFile(Path path) {
@@ -38,6 +39,13 @@ public record BaseFile(Path path) {
     public static BaseFile of(Path folder, Optional<String> file, String graphId) {
         UUID key = UUID.nameUUIDFromBytes((graphId + file.orElse("")).getBytes(StandardCharsets.UTF_8));
         return new BaseFile(folder.resolve(FOLDER).resolve("base-" + key + ".json"));
+    }
+
+    /** Whether this is the base for that cluster, of a folder or else of one of these files. */
+    public boolean isFor(String graphId, List<SourceFile> graph) {
+        return Stream.concat(Stream.of(Optional.<String>empty()), graph.stream().map(file -> Optional.of(file.path())))
+                .anyMatch(file ->
+                        of(Path.of(""), file, graphId).path.getFileName().equals(path.getFileName()));
     }
 
     /** For any cluster. */
