@@ -29,6 +29,9 @@ import java.util.TreeSet;
 public final class LocalNodes {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** FLUSH itself waits 30 s for a view that is set aside. */
+    static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(60);
     /** A node that was just killed may give up its folder a moment before its port. */
     private static final Duration PORT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -193,7 +196,7 @@ public final class LocalNodes {
         while (!wasDrained(started.get(number))) {
             try (Connection connection = layout.url().connect(number, SETTLE_TIMEOUT);
                     Statement statement = connection.createStatement()) {
-                connection.setNetworkTimeout(Runnable::run, (int) SETTLE_TIMEOUT.toMillis());
+                connection.setNetworkTimeout(Runnable::run, (int) FLUSH_TIMEOUT.toMillis());
                 statement.execute("FLUSH");
                 // Something else may be answering on its port.
                 checkAlive(started);

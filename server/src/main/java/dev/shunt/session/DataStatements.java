@@ -45,7 +45,6 @@ import java.util.stream.Stream;
 /** Runs the statements that read or write rows, each bound against the catalog that its rows belong to. */
 final class DataStatements {
     private static final int MAX_ATTEMPTS = 8;
-    private static final Duration FLUSH_PATIENCE = Duration.ofSeconds(30);
     private static final Duration FLUSH_POLL = Duration.ofMillis(100);
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
 
@@ -198,7 +197,7 @@ final class DataStatements {
 
     /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */
     void flush() {
-        long deadline = System.nanoTime() + FLUSH_PATIENCE.toNanos();
+        long deadline = System.nanoTime() + Sessions.FLUSH_PATIENCE.toNanos();
         List<String> behind = transaction.flush(FrozenViews::catchingUp);
         while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
             LockSupport.parkNanos(FLUSH_POLL.toNanos());

@@ -10,6 +10,9 @@ import java.time.Duration;
 
 /** Opens a node's sessions, and holds what they share. */
 public final class Sessions {
+    /** How long FLUSH waits for views that are catching up. */
+    public static final Duration FLUSH_PATIENCE = Duration.ofSeconds(30);
+
     /** The part of the heap that uncommitted writes may fill before writers wait; at worst they take twice that. */
     private static final int HEAP_SHARE_DIVISOR = 8;
 
