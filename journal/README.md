@@ -239,6 +239,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A source that read a table again deleted the rows that it rejected](bug-source-replay-loses-rows.md)
 - [A Kafka source passed over a gap when a table was put back](bug-kafka-table-put-back.md)
 - [Compaction tore Kafka's transactions](bug-kafka-compaction-tears-transactions.md)
+- [A Kafka source kept a large value whose change was compacted unread](bug-kafka-compacted-large-value.md)
 - [A Kafka source was called fresh behind an open transaction](bug-kafka-fresh-behind-open-transaction.md)
 - [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
 - [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)

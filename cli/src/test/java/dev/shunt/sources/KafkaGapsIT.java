@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source does about records that it cannot get, as they are compacted, expired or held up. */
 class KafkaGapsIT {
@@ -33,6 +34,8 @@ class KafkaGapsIT {
             CREATE TABLE widened (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE lengthened (id INT PRIMARY KEY, v INT);
             CREATE TABLE renewed (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE outrun (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE halted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE kept (id INT PRIMARY KEY);
             CREATE TABLE returning_later (id INT PRIMARY KEY);
             CREATE TABLE held (id INT PRIMARY KEY);
@@ -104,6 +107,52 @@ class KafkaGapsIT {
         rig.admin.resetSource("source");
         rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'renewed%'", "1");
         rig.awaitRows("TABLE renewed", "1 2 large");
+    }
+
+    @Test
+    void aLargeValueIsNotTakenFromARowThatMissedAChangeToCompaction() throws Exception {
+        createWhole("outrun");
+        change("outrun", 1, "1", "old");
+        follow("outrun", Format.DEBEZIUM);
+        rig.awaitRows("TABLE outrun", "1 1 old");
+        rig.await("source", State.STREAMING, "");
+        // The commit of this one notes that the topic has been read to its end.
+        change("outrun", 2, "1", "other");
+        rig.awaitRows("SELECT count(*) FROM outrun", "2");
+        rig.declare(Map.of());
+        change("outrun", 1, "2", "new");
+        change("outrun", 1, "3", LEFT_OUT);
+        change("outrun", 3, "1", "last");
+        compact("outrun", "1");
+
+        follow("outrun", Format.DEBEZIUM);
+        rig.awaitRows("SELECT count(*) FROM outrun", "3");
+        rig.awaitRows("SELECT * FROM outrun WHERE id = 1", "1 1 old");
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'outrun%'", "1");
+        change("outrun", 3, "2", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM outrun WHERE id = 3", "3 2 last");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A large value that is compacted unread in the middle of a topic's first reading is missed",
+            withExceptions = AssertionError.class)
+    void norIsItInATopicsFirstReading() throws Exception {
+        createWhole("halted");
+        change("halted", 1, "1", "old");
+        change("halted", 2, "1.5", "unreadable");
+        rig.declare(Map.of("source", SourceRig.topic(broker, "halted", Format.DEBEZIUM, Optional.empty())));
+        rig.await("source", State.STOPPED, "column v");
+        rig.declare(Map.of());
+        change("halted", 1, "2", "new");
+        change("halted", 1, "3", LEFT_OUT);
+        change("halted", 3, "1", "last");
+        compact("halted", "1");
+
+        follow("halted", Format.DEBEZIUM);
+        rig.awaitRows("SELECT id FROM halted WHERE id = 3", "3");
+        assertThat(rig.query("SELECT * FROM halted WHERE v = 3 AND body = 'old'"))
+                .isEmpty();
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -24,15 +25,26 @@ final class Holes {
     /** By partition, the offset below which the later records lie. */
     private final Map<TopicPartition, Long> owed = new HashMap<>();
 
+    private final Set<TopicPartition> lookedAt = new HashSet<>();
+    private Map<TopicPartition, OffsetAndMetadata> polled = Map.of();
+
     /** Compaction heeds no record beyond the {@code stableEnds}, where the first open transactions begin. */
     Holes(BatchFetcher fetcher, Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds) {
         this.fetcher = fetcher;
         this.stableEnds = stableEnds;
     }
 
+    /** Says where the records end that the consumer has just given, so that one look serves for all of those. */
+    void notePoll(Map<TopicPartition, OffsetAndMetadata> next) {
+        polled = next;
+        lookedAt.clear();
+    }
+
     void add(TopicPartition partition, long from, long to) {
-        first.merge(partition, from, Math::min);
-        end.merge(partition, to, Math::max);
+        if (!lookedAt.contains(partition)) {
+            first.merge(partition, from, Math::min);
+            end.merge(partition, to, Math::max);
+        }
     }
 
     /** Forgets those that have not been looked into. */
@@ -41,17 +53,32 @@ final class Holes {
         end.clear();
     }
 
-    /** Looks into the new ones. {@code next} gives the first offset of a partition that has not been read. */
-    void settle(ToLongFunction<TopicPartition> next) {
+    /** Whether this record, of the last poll, may have replaced one that was never read. */
+    boolean mayHaveReplacedOne(TopicPartition partition, long offset) {
+        if (first.containsKey(partition) && polled.containsKey(partition)) {
+            end.merge(partition, polled.get(partition).offset(), Math::max);
+            lookedAt.add(partition);
+        }
+        look();
+        return offset < owed.getOrDefault(partition, 0L);
+    }
+
+    /** Looks into the new ones. */
+    void look() {
         Set<TopicPartition> compacted = compacted();
         if (!compacted.isEmpty()) {
             owed.putAll(stableEnds.apply(compacted));
         }
         clear();
+    }
+
+    /** Also closes those that it can. {@code next} gives the first offset of a partition that has not been read. */
+    void settle(ToLongFunction<TopicPartition> next) {
+        look();
         owed.entrySet().removeIf(debt -> next.applyAsLong(debt.getKey()) >= debt.getValue());
     }
 
-    /** Whether, when they were last settled, a record that had replaced one may have been unread. */
+    /** Whether, when they were last looked into, a record that had replaced one may have been unread. */
     boolean areOpen() {
         return !owed.isEmpty();
     }

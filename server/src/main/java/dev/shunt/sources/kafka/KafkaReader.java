@@ -207,7 +207,7 @@ public final class KafkaReader {
 
     /** A table holds only a part of its topic until that has once been read to its end. */
     private State state() {
-        return topics.values().stream().allMatch(topic -> topic.offsets().begunAtMillis() <= sink.currentAtMillis())
+        return topics.values().stream().allMatch(topic -> topic.wasReadToItsEnd(sink))
                 ? State.STREAMING
                 : State.COPYING;
     }
@@ -277,6 +277,9 @@ public final class KafkaReader {
                 pollToCut(scout.get());
             } else {
                 pollFreely();
+            }
+            if (!replaying && !readingCut && holes.areOpen() && !hasOpenHoles()) {
+                sink.endTransaction();
             }
         } catch (OffsetOutOfRangeException e) {
             requireSameTopics();
@@ -351,6 +354,7 @@ public final class KafkaReader {
     }
 
     private void takeAll(ConsumerRecords<byte[], byte[]> records) {
+        holes.notePoll(records.nextOffsets());
         try {
             records.forEach(this::take);
             records.nextOffsets()
@@ -380,6 +384,10 @@ public final class KafkaReader {
     }
 
     private void commit() {
+        if (!isHolding() && topics.values().stream().anyMatch(topic -> topic.wasReadToItsEnd(sink))) {
+            // The position does not tell the next run of a hole, so it may not pass one that is open.
+            holes.look();
+        }
         Offsets offsets = offsets();
         if (!isHolding() && (!offsets.equals(committed) || sink.isTimeDue())) {
             // The consumer goes on into a new topic of the same name without a word.

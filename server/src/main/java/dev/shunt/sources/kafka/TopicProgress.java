@@ -70,6 +70,10 @@ final class TopicProgress {
         replay = Optional.empty();
     }
 
+    boolean wasReadToItsEnd(Sink sink) {
+        return start.begunAtMillis() <= sink.currentAtMillis();
+    }
+
     boolean isUnread() {
         return next.isEmpty();
     }
@@ -189,9 +193,16 @@ final class TopicProgress {
     }
 
     private Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Sink sink) {
-        return replay.isPresent()
-                ? replay.get().rowBefore(record, upsert, sink)
-                : Optional.of(sink.current(target, upsert.row()));
+        if (replay.isPresent()) {
+            return replay.get().rowBefore(record, upsert, sink);
+        }
+        // In a first reading, a record that has replaced another finds no row.
+        if (wasReadToItsEnd(sink)
+                && holes.mayHaveReplacedOne(new TopicPartition(record.topic(), record.partition()), record.offset())) {
+            throw new Unreadable(
+                    "it leaves a large value unchanged, but a change that was compacted unread may have set it");
+        }
+        return Optional.of(sink.current(target, upsert.row()));
     }
 
     private void apply(ConsumerRecord<byte[], byte[]> record, Effect effect, Sink sink) {

@@ -1,0 +1,18 @@
+# A Kafka source kept a large value whose change was compacted unread
+
+**How it showed.** It was found by reading, beside [the rows that a new reading lost](bug-source-replay-loses-rows.md). While a source is down, one change sets a
+large value and the next leaves it out. Compaction removes the first. The source then stored the second with the value from before both, and said `streaming`.
+
+**Cause.** A value that is left out was taken from the row, whatever offsets had been passed over since that was written.
+
+**Fix.** The log does not say whose record was removed, nor how far compaction has got. So from a [hole](bug-kafka-compaction-tears-transactions.md) that compaction made, up to the
+partition's stable end at that time, a change that leaves out a value is unreadable. That stretch lands in one commit, so the position need not tell of it.
+
+**Test.** `KafkaGapsIT.aLargeValueIsNotTakenFromARowThatMissedAChangeToCompaction`.
+
+**Cost.** A source that falls behind compaction rejects such changes, or stops at the first, though most would have been right.
+
+## What is left
+The rule is not applied while a topic is read from its beginning. Nearly every compacted topic has holes then, and all its recent changes that leave out a value would be
+refused. Those holes are harmless unless they were made after the row was read. Telling that needs the offset of each row's last record, or a search of the
+partition for its key. Neither was built. `KafkaGapsIT.norIsItInATopicsFirstReading` shows the case.
