@@ -41,9 +41,6 @@ class PostgresSourceTest {
             CREATE PUBLICATION shunt FOR TABLE t WHERE (id > 0)""";
 
     @Test
-    @ExpectedToFail(
-            value = "a copy replaces all rows, and has none for a reject",
-            withExceptions = AssertionError.class)
     void aRowWhoseChangeWasRejectedOutlastsACopy() throws SQLException {
         try (var server = new FollowedServer("""
                 CREATE TABLE t (id INT PRIMARY KEY, v INT);
