@@ -79,15 +79,19 @@ final class ClientConnection implements Client {
         // After an error in the extended protocol, the rest of the batch is ignored.
         boolean skippingToSync = false;
         boolean betweenBatches = true;
+        boolean clientMayHaveWaited = true;
         for (FrontendMessage next = next(session, true); next.type() != 'X'; next = next(session, betweenBatches)) {
             FrontendMessage message = next;
+            if (clientMayHaveWaited) {
+                session.forgetCancel();
+            }
             betweenBatches = message.type() == 'S' || (message.type() == 'Q' && !skippingToSync);
+            clientMayHaveWaited = betweenBatches || message.type() == 'H';
             if (betweenBatches) {
                 skippingToSync = false;
                 attempt(
                         session,
                         message.type() == 'S' ? session::endBatch : () -> simpleQuery(session, message.readString()));
-                extended.batchEnded();
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
                 replies.ready(session);
             } else if (!skippingToSync) {
@@ -126,6 +130,8 @@ final class ClientConnection implements Client {
 
     private void simpleQuery(Session session, String script) {
         var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve));
+        // The first is parsed before anything has run in any case.
+        waiting.stream().skip(1).forEach(session::checkSyntax);
         while (!waiting.isEmpty()) {
             Result result = session.execute(waiting.remove(), List.of(), waiting.isEmpty());
             if (result instanceof Result.Rows rows) {

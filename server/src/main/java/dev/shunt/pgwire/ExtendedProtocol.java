@@ -78,7 +78,15 @@ final class ExtendedProtocol {
         } else if (portals.size() >= MAX_PORTALS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_PORTALS + " portals open");
         }
-        portals.put(name, new Portal(session, entry.statement(), parameters, resultFormats, parameterBytes));
+        portals.put(
+                name,
+                Portal.bind(
+                        session,
+                        entry.statement(),
+                        parameters,
+                        resultFormats,
+                        parameterBytes,
+                        () -> portals.remove(name)));
         backend.begin('2').end();
     }
 
@@ -123,13 +131,6 @@ final class ExtendedProtocol {
             bytes += portal.keptBytes();
         }
         return bytes;
-    }
-
-    /** Portals last only as long as their transaction, which has closed their cursors. */
-    void batchEnded() {
-        if (session.status() == Session.Status.IDLE) {
-            portals.clear();
-        }
     }
 
     private long heapPerBoundByte(Prepared statement) {
@@ -182,7 +183,7 @@ final class ExtendedProtocol {
     }
 
     private void closePortal(String name) {
-        Optional.ofNullable(portals.remove(name)).ifPresent(Portal::close);
+        Optional.ofNullable(portals.get(name)).ifPresent(Portal::close);
     }
 
     private static boolean namesPortal(FrontendMessage message) {

@@ -5,6 +5,8 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,15 +18,51 @@ final class Portal implements AutoCloseable {
     private final Formats formats;
     private final long parameterBytes;
 
+    private final Runnable closer;
+
     /** Null until the statement has been run. */
     private Result result;
 
-    Portal(Session session, Prepared statement, List<Object> parameters, Formats formats, long parameterBytes) {
+    /** Whether it has failed, or has run a statement that gives no rows. */
+    private boolean spent;
+
+    private Portal(
+            Session session,
+            Prepared statement,
+            List<Object> parameters,
+            Formats formats,
+            long parameterBytes,
+            Runnable whenClosed) {
         this.parameterBytes = parameterBytes;
         this.session = session;
         this.statement = statement;
         this.parameters = parameters;
         this.formats = formats;
+        this.closer = session.openPortal(statement, () -> {
+            whenClosed.run();
+            closeRows();
+        });
+    }
+
+    /** As in PostgreSQL a query starts here, so that its rows are those of this moment. Anything else waits for Execute. */
+    static Portal bind(
+            Session session,
+            Prepared statement,
+            List<Object> parameters,
+            Formats formats,
+            long parameterBytes,
+            Runnable whenClosed) {
+        var portal = new Portal(session, statement, parameters, formats, parameterBytes, whenClosed);
+        if (statement.isQuery()) {
+            try {
+                portal.result = session.execute(statement, parameters, false);
+            } finally {
+                if (portal.result == null) {
+                    portal.close();
+                }
+            }
+        }
+        return portal;
     }
 
     long keptBytes() {
@@ -35,29 +73,39 @@ final class Portal implements AutoCloseable {
         return formats;
     }
 
-    /** A query is started, so that a migration cannot come between its description and its rows. */
     Optional<List<Field>> describe() {
-        if (statement.isQuery()) {
-            start(false);
+        if (result instanceof Result.Rows rows) {
+            session.resume(statement, true);
+            return Optional.of(rows.fields());
         }
-        return result instanceof Result.Rows rows ? Optional.of(rows.fields()) : session.describe(statement);
+        return session.describe(statement);
     }
 
     /** A limit of zero is none. Gives false if the limit was reached, so that more rows may follow. */
     boolean execute(int rowLimit, boolean endsBatch, Replies replies) {
-        start(endsBatch);
+        session.resume(statement, result != null);
+        if (spent) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE, "the portal has failed or finished, and cannot be run");
+        }
+        spent = true;
+        if (result == null) {
+            result = session.execute(statement, parameters, endsBatch);
+        }
         Optional<String> tag;
         if (result instanceof Result.Rows rows) {
             long count = replies.dataRows(
                     rows, formats, session.settings().timeZone(), rowLimit > 0 ? rowLimit : Long.MAX_VALUE);
+            spent = false;
             if (rowLimit > 0 && count == rowLimit) {
                 return false;
             }
-            close();
+            closeRows();
             tag = Optional.of(rows.tag().apply(count));
-            result = new Result.Done(rows.tag().apply(0));
+            result = rows.exhausted();
         } else {
             tag = replies.content(result, formats, session.settings().timeZone());
+            spent = tag.isPresent();
         }
         if (endsBatch) {
             session.endBatch();
@@ -68,16 +116,12 @@ final class Portal implements AutoCloseable {
 
     @Override
     public void close() {
-        if (result instanceof Result.Rows rows) {
-            rows.rows().close();
-        }
+        closer.run();
     }
 
-    private void start(boolean endsBatch) {
-        if (result == null) {
-            result = session.execute(statement, parameters, endsBatch);
-        } else {
-            session.resume();
+    private void closeRows() {
+        if (result instanceof Result.Rows rows) {
+            rows.rows().close();
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
+import dev.shunt.session.bind.Binder;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.syntax.Command;
@@ -79,6 +80,17 @@ final class DataStatements {
         return statement.bind(catalogFor(statement), settings);
     }
 
+    void checkSyntax(Prepared statement) {
+        if (statement.isWrite()) {
+            makeRoomToBind(statement);
+            if (Binder.isLiteralWrite(
+                    statement.sql(), settings.searchPath().over(database.recentCatalog()), settings.timeZone())) {
+                return;
+            }
+        }
+        statement.checkSyntax();
+    }
+
     Result.Rows query(Prepared statement, List<Object> parameters) {
         return read(
                 statement,
@@ -143,7 +155,7 @@ final class DataStatements {
 
     private static Result resultOf(Affected affected) {
         return affected.fields()
-                .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected.tag()))
+                .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected::tag))
                 .orElseGet(() -> new Result.Done(affected.tag()));
     }
 
@@ -233,10 +245,7 @@ final class DataStatements {
 
     /** The recent catalog if the statement fits it. If not, it may only be that a migration has just finished. */
     private Catalog catalogFor(Prepared statement) {
-        if (statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
-            transaction.makeRoom(
-                    (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
-        }
+        makeRoomToBind(statement);
         Catalog recent = transaction.recentCatalog();
         BoundStatement bound;
         try {
@@ -252,6 +261,13 @@ final class DataStatements {
         return namesWrittenOrRead(bound).anyMatch(settings.searchPath()::canShadow)
                 ? transaction.currentCatalog()
                 : recent;
+    }
+
+    private void makeRoomToBind(Prepared statement) {
+        if (statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
+            transaction.makeRoom(
+                    (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
+        }
     }
 
     private static Stream<String> namesWrittenOrRead(BoundStatement statement) {

@@ -1,18 +1,14 @@
 package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
-import dev.shunt.query.operator.Cursors;
 import dev.shunt.session.syntax.Command;
-import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The cursors of one transaction, by name. */
 final class DeclaredCursors {
@@ -20,6 +16,7 @@ final class DeclaredCursors {
 
     private final Map<String, Result.Rows> open = new HashMap<>();
     private final Map<String, Long> bytesByName = new HashMap<>();
+    private final Map<String, FetchedRows> lastFetches = new HashMap<>();
 
     void declare(String name, long bytes, Supplier<Result.Rows> query) {
         if (open.containsKey(name)) {
@@ -46,20 +43,29 @@ final class DeclaredCursors {
 
     Result fetch(Command.Fetch fetch) {
         Result.Rows cursor = get(fetch.cursor());
-        // Closing these rows leaves the cursor open.
-        RowCursor rows = Cursors.slice(Cursors.of(cursor.rows()::next, List.of()), 0, fetch.count());
+        finishLastFetch(fetch.cursor());
+        var rows = new FetchedRows(cursor.rows(), fetch.count());
+        lastFetches.put(fetch.cursor(), rows);
         return fetch.discards()
-                ? new Result.Done("MOVE "
-                        + Stream.generate(rows::next)
-                                .takeWhile(Objects::nonNull)
-                                .count())
+                ? new Result.Done("MOVE " + rows.skipRest())
                 : new Result.Rows(cursor.fields(), rows, count -> "FETCH " + count);
+    }
+
+    private void finishLastFetch(String name) {
+        try {
+            Optional.ofNullable(lastFetches.remove(name)).ifPresent(FetchedRows::detach);
+        } catch (RuntimeException failure) {
+            // A savepoint may let the transaction go on, but this cursor has lost its place.
+            close(name);
+            throw failure;
+        }
     }
 
     void close(String name) {
         get(name).rows().close();
         open.remove(name);
         bytesByName.remove(name);
+        lastFetches.remove(name);
     }
 
     void closeAll() {

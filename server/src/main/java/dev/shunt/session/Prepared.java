@@ -9,6 +9,7 @@ import dev.shunt.session.syntax.Lexer;
 import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.LocatedException;
+import dev.shunt.sql.StatementBinder;
 import dev.shunt.system.SystemCatalog;
 import dev.shunt.system.SystemQuery;
 import dev.shunt.value.SqlException;
@@ -125,6 +126,17 @@ public final class Prepared {
 
     Command command() {
         return command;
+    }
+
+    /** Throws if it is a syntax error both as it is written and in the catalogs' dialect. */
+    void checkSyntax() {
+        Optional<LocatedException> error = StatementBinder.syntaxError(sql().text());
+        if (error.isPresent()
+                && systemQuery
+                        .map(query -> StatementBinder.syntaxError(query.sql()).isPresent())
+                        .orElse(true)) {
+            throw sql().relocate(error.get());
+        }
     }
 
     BoundStatement bind(Catalog catalog, Settings settings) {

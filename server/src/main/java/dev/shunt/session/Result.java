@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.value.RowCursor;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -28,6 +29,15 @@ public sealed interface Result {
         }
 
         static Rows of(List<Field> fields, Iterator<Object[]> rows, String tag) {
+            return of(fields, rows, _ -> tag);
+        }
+
+        /** What is left once all the rows have been taken. */
+        public Rows exhausted() {
+            return of(fields, Collections.emptyIterator(), tag);
+        }
+
+        static Rows of(List<Field> fields, Iterator<Object[]> rows, LongFunction<String> tag) {
             var cursor = new RowCursor() {
                 @Override
                 public Object[] next() {
@@ -37,7 +47,7 @@ public sealed interface Result {
                 @Override
                 public void close() {}
             };
-            return new Rows(fields, cursor, _ -> tag);
+            return new Rows(fields, cursor, tag);
         }
     }
 

@@ -102,6 +102,26 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    /** A text of several statements runs none if one of them has a syntax error. */
+    public void checkSyntax(Prepared statement) {
+        cancellation.restart(settings.statementTimeout());
+        // A write may be of any size, so that of a user who may not write is left to be refused.
+        boolean mayParse = !statement.isWrite()
+                || login().role().filter(role -> role.includes(Role.WRITE)).isPresent();
+        if (statement.command() instanceof Command.Data && mayParse) {
+            data.checkSyntax(statement);
+        }
+    }
+
+    /**
+     * Runs {@code closer} when the transaction ends, or is rolled back to a savepoint that it has now. Gives what runs it
+     * sooner.
+     */
+    public Runnable openPortal(Prepared statement, Runnable closer) {
+        admit(statement);
+        return block.portals().add(closer);
+    }
+
     /** The columns, if the statement gives rows. Running it fails if they have changed since. */
     public Optional<List<Field>> describe(Prepared statement) {
         admit(statement);
@@ -159,7 +179,7 @@ public final class Session implements AutoCloseable {
             case Command.RollbackTo(String name) -> done("ROLLBACK", () -> block.rollBackTo(name));
             case Command.Harmless(String tag) -> new Result.Done(tag);
             case Command.Begin begin -> block.begin(begin.modes());
-            case Command.Commit _ -> block.commit();
+            case Command.Commit _ -> commit();
             case Command.Rollback _ -> block.rollback();
             case Command.Assign assign -> done(assign.tag(), () -> block.assign(assign.assignments(), assign.local()));
             case Command.ResetAll _ -> done("RESET", settings::resetAll);
@@ -176,10 +196,12 @@ public final class Session implements AutoCloseable {
         };
     }
 
-    /** Starts the time limit afresh, before more rows are fetched from a result. */
-    public void resume() {
-        database.login().require(Role.READ, "reading");
-        cancellation.restart(settings.statementTimeout());
+    /** Comes before a portal is used. Throws if the statement may not run now, and starts the time limit afresh. */
+    public void resume(Prepared statement, boolean started) {
+        admit(statement);
+        if (started) {
+            database.login().require(Role.READ, "reading");
+        }
     }
 
     /** Commits what ran outside BEGIN and COMMIT. */
@@ -207,6 +229,11 @@ public final class Session implements AutoCloseable {
         cancellation.request();
     }
 
+    /** A request to cancel holds from one message and statement to the next, until this says that it is out of date. */
+    public void forgetCancel() {
+        cancellation.forgetRequest();
+    }
+
     @Override
     public void close() {
         connection.close();
@@ -228,6 +255,13 @@ public final class Session implements AutoCloseable {
             database.login().require(Role.ADMIN, "a restore");
         }
         cancellation.restart(settings.statementTimeout());
+    }
+
+    /** A request to cancel it comes too late, and is not meant for what follows. */
+    private Result commit() {
+        Result result = block.commit();
+        forgetCancel();
+        return result;
     }
 
     /** Whoever sends {@code INSERT ...; FLUSH} in one string means that write too, so it is committed first. */

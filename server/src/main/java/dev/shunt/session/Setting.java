@@ -47,7 +47,7 @@ enum Setting {
     TIME_ZONE("TimeZone", "UTC", Setting::timeZone),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
     SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
-    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Setting::floatDigits),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     ROW_SECURITY("row_security", "on", UnaryOperator.identity()),
     // This and lock_timeout can be set, but do nothing.
@@ -137,6 +137,15 @@ enum Setting {
     private static String timeZone(String value) {
         Zone zone = Zone.ofSetting(value);
         return value.matches("[-+.0-9]+") ? zone.name() : value;
+    }
+
+    /** Above zero, PostgreSQL too shows the shortest text that is exact. */
+    private static String floatDigits(String value) {
+        if ((Long) ValueText.parse(value, Type.INT) < 1) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "floats are never rounded, so extra_float_digits must be above 0");
+        }
+        return value;
     }
 
     private static String commandFormat(String value) {

@@ -37,7 +37,11 @@ final class TransactionBlock {
     private final Client client;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final DeclaredCursors cursors = new DeclaredCursors();
+    private final PortalLifetimes portals = new PortalLifetimes();
     private State state = State.NONE;
+
+    /** Whether a statement of this transaction has read or written, or been prepared to. */
+    private boolean queried;
 
     TransactionBlock(Transaction transaction, Settings settings, Client client) {
         this.transaction = transaction;
@@ -58,6 +62,7 @@ final class TransactionBlock {
         if (state == State.NONE) {
             transaction.setModes(settings.defaultIsolation(), settings.defaultReadOnly());
             state = State.IMPLICIT;
+            queried = false;
         } else if (state == State.FAILED
                 && !(command instanceof Command.Commit
                         || command instanceof Command.Rollback
@@ -67,6 +72,7 @@ final class TransactionBlock {
                     SqlState.IN_FAILED_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
+        queried |= command instanceof Command.Data || command instanceof Command.CopyFrom;
     }
 
     /** Whether a statement that ends the batch would be all there is to its transaction. */
@@ -111,6 +117,9 @@ final class TransactionBlock {
     /** Gives the error as the client is to hear of it. */
     SqlException fail(SqlException error) {
         state = state == State.EXPLICIT || state == State.FAILED ? State.FAILED : State.NONE;
+        if (state == State.NONE) {
+            portals.endAll();
+        }
         if (savepoints.isEmpty()) {
             discard();
         }
@@ -120,6 +129,7 @@ final class TransactionBlock {
     /** Ends the transaction, whatever its state. */
     void abandon() {
         state = State.NONE;
+        portals.endAll();
         discard();
     }
 
@@ -137,13 +147,18 @@ final class TransactionBlock {
         return cursors;
     }
 
+    PortalLifetimes portals() {
+        return portals;
+    }
+
     void savepoint(String name) {
         requireBegun("SAVEPOINT");
         if (savepoints.size() >= MAX_SAVEPOINTS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_SAVEPOINTS + " savepoints");
         }
 
-        savepoints.add(new Savepoint(name, List.of(transaction.savepoint(), settings.mark(), cursors.mark())));
+        savepoints.add(
+                new Savepoint(name, List.of(portals.mark(), transaction.savepoint(), settings.mark(), cursors.mark())));
     }
 
     void release(String name) {
@@ -186,15 +201,22 @@ final class TransactionBlock {
             Optional<String> value = assignment.value();
             switch (assignment.setting()) {
                 case ISOLATION ->
-                    transaction.setModes(
-                            value.map(Isolation::named).orElse(settings.defaultIsolation()), transaction.isReadOnly());
+                    setModes(value.map(Isolation::named).orElse(settings.defaultIsolation()), transaction.isReadOnly());
                 case READ_ONLY ->
-                    transaction.setModes(
-                            transaction.isolation(), value.map(Setting::isOn).orElse(settings.defaultReadOnly()));
+                    setModes(transaction.isolation(), value.map(Setting::isOn).orElse(settings.defaultReadOnly()));
                 case Backup.PART_SETTING -> transaction.confineTo(value.orElse(""));
                 default -> settings.set(assignment.setting(), value, local);
             }
         }
+    }
+
+    private void setModes(Isolation isolation, boolean readOnly) {
+        boolean needsFreshStart = isolation != transaction.isolation() || (transaction.isReadOnly() && !readOnly);
+        if (needsFreshStart && (queried || !savepoints.isEmpty())) {
+            throw new SqlException(
+                    SqlState.TRANSACTION_ACTIVE, "transaction modes must be set before any query or savepoint");
+        }
+        transaction.setModes(isolation, readOnly);
     }
 
     String show(String setting) {
@@ -209,6 +231,7 @@ final class TransactionBlock {
         // The transaction is over even if its commit fails.
         state = State.NONE;
         savepoints.clear();
+        portals.endAll();
         cursors.closeAll();
         Optional<SqlException> refusal = transaction.commit();
         if (refusal.isPresent()) {

@@ -49,8 +49,22 @@ public final class StatementBinder {
                     : withinLimits(
                             statement, () -> Binding.ofStatement(schema, zone, bound.parameterTypes(), execution));
         } catch (SourceError error) {
-            throw new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
+            throw located(error, sql);
         }
+    }
+
+    /** Needs no schema. Errors of other kinds are left for binding to find. */
+    public static Optional<LocatedException> syntaxError(String sql) {
+        try {
+            var _ = StatementParser.parse(sql);
+            return Optional.empty();
+        } catch (SourceError error) {
+            return error.state() == SqlState.SYNTAX_ERROR ? Optional.of(located(error, sql)) : Optional.empty();
+        }
+    }
+
+    private static LocatedException located(SourceError error, String sql) {
+        return new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
     }
 
     /** Guards on subqueries make a statement larger, and must not be why it is refused. */

@@ -6,6 +6,7 @@ import dev.shunt.value.RowCursor;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The simplest operators. */
@@ -116,12 +117,21 @@ public final class Cursors {
 
     /** Holds all the rows, and gives the last first. */
     public static RowCursor reversed(RowCursor input, MemoryAllowance allowance) {
-        MemoryAllowance.Account memory = allowance.open("a scan in descending order");
+        return held(input, allowance.open("a scan in descending order"), ArrayDeque::pollLast);
+    }
+
+    /** Reads all the rows now, and holds them. */
+    public static RowCursor held(RowCursor input, MemoryAllowance allowance) {
+        return held(input, allowance.open("rows that the client has not taken"), ArrayDeque::pollFirst);
+    }
+
+    private static RowCursor held(
+            RowCursor input, MemoryAllowance.Account memory, Function<ArrayDeque<Object[]>, Object[]> take) {
         var rows = new ArrayDeque<Object[]>();
         try (input) {
             for (Object[] row = input.next(); row != null; row = input.next()) {
                 memory.hold(row);
-                rows.push(row);
+                rows.add(row);
             }
         } catch (RuntimeException failure) {
             memory.releaseAll();
@@ -130,7 +140,7 @@ public final class Cursors {
         return new RowCursor() {
             @Override
             public Object[] next() {
-                return rows.poll();
+                return take.apply(rows);
             }
 
             @Override

@@ -19,6 +19,11 @@ public final class Binder {
                 .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, zone, parameterTypes)));
     }
 
+    /** Whether the cheaper means binds it, so that it need never meet the general parser. */
+    public static boolean isLiteralWrite(Span sql, Schema schema, Zone zone) {
+        return LiteralWriteBinder.bind(sql, schema, zone, List.of()).isPresent();
+    }
+
     /** For a statement that {@linkplain BoundStatement#needsValues needs its values}. */
     public static BoundStatement bindValues(
             Span sql, Schema schema, Zone zone, List<Type> parameterTypes, List<Object> values) {

@@ -21,10 +21,13 @@ public final class Cancellation {
     private Thread interruptible;
     private long statementNumber;
     private Future<?> timer;
+    private boolean requested;
 
-    /** Forgets earlier requests. A limit of zero is no limit. */
+    /** Forgets an earlier time limit, but not a request. A limit of zero is no limit. */
     public synchronized void restart(Duration limit) {
-        supervisor.forgetCancel();
+        if (!requested) {
+            supervisor.forgetCancel();
+        }
         long statement = ++statementNumber;
         if (timer != null) {
             timer.cancel(false);
@@ -34,7 +37,13 @@ public final class Cancellation {
                 : ForkJoinPool.commonPool().schedule(() -> expire(statement), limit.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    public void request() {
+    /** From the next {@link #restart} on. */
+    public synchronized void forgetRequest() {
+        requested = false;
+    }
+
+    public synchronized void request() {
+        requested = true;
         stop("user request");
     }
 

@@ -57,7 +57,12 @@ public final class Affected {
     }
 
     public String tag() {
-        return verb + " " + count;
+        return tag(count);
+    }
+
+    /** For a part of the rows that it returns. */
+    public String tag(long rows) {
+        return verb + " " + rows;
     }
 
     /** Empty without RETURNING. */

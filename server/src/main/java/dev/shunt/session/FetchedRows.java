@@ -1,0 +1,46 @@
+package dev.shunt.session;
+
+import dev.shunt.query.operator.Cursors;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+
+/** The rows of one FETCH. They are its own even if the client takes them in parts, or not all of them. */
+final class FetchedRows implements RowCursor {
+    private RowCursor rest;
+    private boolean closed;
+
+    /** Closing these rows leaves the cursor open. */
+    FetchedRows(RowCursor cursor, long count) {
+        rest = Cursors.slice(Cursors.of(cursor::next, List.of()), 0, count);
+    }
+
+    /** Moves the cursor past them, and holds those that may still be asked for. */
+    void detach() {
+        if (closed) {
+            skipRest();
+        } else {
+            rest = Cursors.held(rest, MemoryAllowance.OF_PROCESS);
+        }
+    }
+
+    /** Gives their number. */
+    long skipRest() {
+        long count = 0;
+        while (rest.next() != null) {
+            count++;
+        }
+        return count;
+    }
+
+    @Override
+    public Object[] next() {
+        return rest.next();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        rest.close();
+    }
+}

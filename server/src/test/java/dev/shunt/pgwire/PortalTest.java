@@ -1,0 +1,162 @@
+package dev.shunt.pgwire;
+
+import static dev.shunt.pgwire.ServerRig.rows;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a portal starts and ends, and what else depends on the order of a connection's messages. */
+class PortalTest {
+    private static final String IDS = "SELECT id FROM item ORDER BY id";
+
+    private final ServerRig rig = new ServerRig();
+    private RawClient client;
+    private Connection other;
+
+    @BeforeEach
+    void connect() throws IOException, SQLException {
+        client = RawClient.connected(rig.port());
+        other = rig.connect();
+        query("INSERT INTO item (id) VALUES (1), (2), (3)");
+    }
+
+    @AfterEach
+    void disconnect() throws IOException, SQLException {
+        other.close();
+        client.close();
+        rig.close();
+    }
+
+    @Test
+    void aQueryGivesTheRowsOfTheMomentAtWhichItWasBound() throws IOException, SQLException {
+        query("BEGIN; INSERT INTO item (id) VALUES (4)");
+        bind("p", IDS);
+        Postgres.execute(other, "INSERT INTO item (id) VALUES (5)");
+        query("DELETE FROM item");
+        assertThat(execute("p", 0)).isEqualTo("DDDDCZ:T");
+    }
+
+    @Test
+    void aQueryInABatchSeesTheWritesBeforeIt() throws IOException {
+        client.prepare("", "INSERT INTO item (id) VALUES (4)").send('E', "", 0);
+        client.prepare("", IDS).send('E', "", 0).send('S');
+        assertThat(client.replies()).isEqualTo("12C12DDDDCZ:I");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK TO s", "ROLLBACK; BEGIN", "COMMIT; BEGIN"})
+    void aPortalEndsWithWhatItWasBoundIn(String ending) throws IOException {
+        query("BEGIN; SAVEPOINT s");
+        bind("p", "INSERT INTO item (id) VALUES (4)");
+        query(ending);
+        assertThat(execute("p", 0)).isEqualTo("E(34000)Z:E");
+        query("COMMIT");
+        assertThat(query(IDS)).isEqualTo("TDDDCZ:I");
+    }
+
+    @Test
+    void rowsThatWereUndoneAreNotReturned() throws IOException {
+        query("BEGIN; SAVEPOINT s");
+        bind("p", "UPDATE item SET qty = 1 RETURNING qty");
+        assertThat(execute("p", 1)).isEqualTo("DsZ:T");
+        query("ROLLBACK TO s");
+        assertThat(execute("p", 0)).isEqualTo("E(34000)Z:E");
+    }
+
+    @Test
+    void aPortalFromBeforeASavepointWaitsOutAFailure() throws IOException {
+        query("BEGIN");
+        bind("p", IDS);
+        query("SAVEPOINT s");
+        assertThat(execute("p", 1)).isEqualTo("DsZ:T");
+        query("SELECT 1 / 0");
+        assertThat(execute("p", 1)).isEqualTo("E(25P02)Z:E");
+        query("ROLLBACK TO s");
+        assertThat(execute("p", 0)).isEqualTo("DDCZ:T");
+    }
+
+    @Test
+    void aWriteIsReportedOnce() throws IOException {
+        query("BEGIN");
+        bind("p", "INSERT INTO item (id) VALUES (4)");
+        assertThat(execute("p", 0)).isEqualTo("CZ:T");
+        assertThat(execute("p", 0)).isEqualTo("E(55000)Z:E");
+    }
+
+    @Test
+    void aFetchMovesItsCursorByAllItsRows() throws IOException {
+        query("BEGIN; DECLARE c CURSOR FOR " + IDS + "; DECLARE d CURSOR FOR " + IDS);
+        bind("kept", "FETCH 2 FROM c");
+        assertThat(execute("kept", 1)).isEqualTo("DsZ:T");
+        assertThat(query("FETCH ALL FROM c")).isEqualTo("TDCZ:T");
+        assertThat(execute("kept", 0)).isEqualTo("DCZ:T");
+
+        bind("dropped", "FETCH 2 FROM d");
+        assertThat(execute("dropped", 1)).isEqualTo("DsZ:T");
+        client.send('C', 'P', "dropped");
+        assertThat(query("FETCH ALL FROM d")).isEqualTo("3TDCZ:T");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO item VALUES (1,", "UPDATE item SET", "SELECT FROM FROM WHERE"})
+    void aTextWithASyntaxErrorRunsNothing(String wrong) throws IOException {
+        assertThat(query("BEGIN; DELETE FROM item; COMMIT; " + wrong)).isEqualTo("E(42601)Z:I");
+        assertThat(query(IDS)).isEqualTo("TDDDCZ:I");
+    }
+
+    @Test
+    void aCancelBetweenTheMessagesOfAStatementStopsIt() throws IOException, SQLException {
+        client.prepare("", IDS).send('D', 'P', "");
+        eventually(() -> assertThat(rig.database().openSnapshots()).isOne());
+        cancelClient();
+        assertThat(execute("", 0)).endsWith("E(57014)Z:I");
+        assertThat(query(IDS)).isEqualTo("TDDDCZ:I");
+    }
+
+    @Test
+    void aCancelThatFindsTheConnectionIdleStopsNothing() throws IOException, SQLException {
+        query("BEGIN");
+        bind("p", IDS);
+        cancelClient();
+        assertThat(execute("p", 0)).isEqualTo("DDDCZ:T");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "SAVEPOINT s"})
+    void aTransactionStaysReadOnlyOnceItIsUnderWay(String statement) throws IOException {
+        query("BEGIN READ ONLY; " + statement);
+        assertThat(query("SET TRANSACTION READ WRITE")).isEqualTo("E(25001)Z:E");
+    }
+
+    @Test
+    void aRequestForRoundedFloatsIsRefused() throws IOException {
+        assertThat(query("SET extra_float_digits = 3")).isEqualTo("CZ:I");
+        assertThat(query("SET extra_float_digits = 0")).isEqualTo("E(0A000)Z:I");
+    }
+
+    private void cancelClient() throws SQLException {
+        String pid = rows(other, "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid()");
+        rows(other, "SELECT pg_cancel_backend(" + pid + ")");
+    }
+
+    private String query(String sql) throws IOException {
+        return client.send('Q', sql).replies();
+    }
+
+    private void bind(String name, String sql) throws IOException {
+        assertThat(client.prepare(name, sql).send('S').replies()).isEqualTo("12Z:T");
+    }
+
+    private String execute(String portal, int rowLimit) throws IOException {
+        return client.send('E', portal, rowLimit).send('S').replies();
+    }
+}
