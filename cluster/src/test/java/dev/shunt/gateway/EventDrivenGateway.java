@@ -164,6 +164,17 @@ public final class EventDrivenGateway implements Worker.Readers {
         return withLoad(1, upload -> ask(ToCoordinator.RESERVE, new ToCoordinator.Reserve(upload.number(), bounds)));
     }
 
+    /** Asks until the load has its place, as a statement does. It never commits either. */
+    public CompletableFuture<Boolean> awaitPlace(List<KeyBounds> bounds) {
+        return withLoad(1, upload -> awaitPlace(new ToCoordinator.Reserve(upload.number(), bounds)));
+    }
+
+    private CompletableFuture<Boolean> awaitPlace(ToCoordinator.Reserve request) {
+        return ask(ToCoordinator.RESERVE, request)
+                .thenCompose(reserved ->
+                        reserved ? CompletableFuture.completedFuture(true) : later(() -> awaitPlace(request)));
+    }
+
     public void release(Pinned pinned) {
         pins.release(pinned.frontier.publication().epoch());
         pinned.frontier.beforeLoad().ifPresent(before -> pins.release(before.epoch()));

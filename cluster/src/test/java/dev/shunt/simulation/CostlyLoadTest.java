@@ -552,6 +552,23 @@ class CostlyLoadTest {
         assertThat(waiting.stream().map(this::pointOf).toList()).isSorted();
     }
 
+    @Test
+    void aStatementThatAsksForItsPlaceGoesBeforeTheLoadsThatCameLater() {
+        costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        Store.Table notes = basis.catalog().tables().get("notes").store();
+        byte[] key = EngineRig.delete(notes, 1L).key();
+        CompletableFuture<Boolean> place = client().gateway().awaitPlace(List.of(new KeyBounds(notes.id(), key, key)));
+        world.runFor(ofSeconds(1));
+        CompletableFuture<Outcome> later = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        world.runFor(ofSeconds(1));
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+
+        await(place);
+
+        assertThat(later).isNotDone();
+        pointOf(later);
+    }
+
     /** Its first try meets a conflict, and it can read the row again only once the load has been computed. */
     @Test
     void aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext() {

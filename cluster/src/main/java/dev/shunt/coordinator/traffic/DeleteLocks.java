@@ -79,6 +79,7 @@ public final class DeleteLocks {
 
     /** A reservation holds back the commit of whoever has counted a row within its bounds, so it lets those end first. */
     public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request, LoadKeeper loads) {
+        writes.keepPlaceBehindALoad(request.load());
         if (!loads.canReserve(request)
                 || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))
                 || (!term.ledger().hasLargeLoad()

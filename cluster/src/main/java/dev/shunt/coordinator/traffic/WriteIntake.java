@@ -71,6 +71,7 @@ public final class WriteIntake {
     private final Generations generations;
     private final LockedKeys lockedKeys;
     private final EndingMigrations endings;
+    private final PollingLoads polling = new PollingLoads();
     private final List<Waiting> queue = new ArrayList<>();
     /** When each write first came that has been told to come again. It keeps its place in the queue. */
     private final Map<WritePart.Id, Duration> turnedAway = new HashMap<>();
@@ -121,6 +122,7 @@ public final class WriteIntake {
     }
 
     public CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
+        request.pauseFor().ifPresent(this::keepPlaceBehindALoad);
         // A load that needs a pause is large, or nearly so, and could not commit at once behind another.
         if (request.pauseFor().isEmpty()
                 || pause.isPresent()
@@ -134,6 +136,13 @@ public final class WriteIntake {
                 new Pause(request.pauseFor().get(), request.after(), term.loop().now(), answer));
         send();
         return answer;
+    }
+
+    /** For a statement that asks again until it may go. */
+    void keepPlaceBehindALoad(long load) {
+        if (term.ledger().hasLargeLoad() || lockedKeys.owesATurn()) {
+            polling.toldToWait(load, term.loop().now());
+        }
     }
 
     public LockedKeys lockedKeys() {
@@ -226,7 +235,7 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (isHeldBackByLargeLoad(next.part) || isDeferred(next)) {
+            if (isHeldBackByLargeLoad(next) || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -268,11 +277,16 @@ public final class WriteIntake {
                 && generations.deferredWrites().defers(waiting.part);
     }
 
-    private boolean isHeldBackByLargeLoad(WritePart part) {
+    private boolean isHeldBackByLargeLoad(Waiting waiting) {
+        WritePart part = waiting.part;
         Optional<LoadManifest> large = part.load().filter(this::isLarge).filter(this::isNewAndUnreserved);
         if (large.isPresent()
                 && (term.ledger().hasMigrationWaitingForLoads()
                         || lockedKeys.owesATurn()
+                        || polling.anyIsAheadOf(
+                                large.get().load(),
+                                waiting.firstCame,
+                                term.loop().now())
                         || waitsForAMigration(large.get()))) {
             return true;
         }
