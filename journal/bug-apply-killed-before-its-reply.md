@@ -11,6 +11,9 @@
 **Fix.** `Tracker.sending` notes the request's token and edits before it is sent. The next command asks the cluster which migration has that token, by an `apply` that follows no revision and so
 can begin nothing. If there is none, the base takes only those of the edits that are live.
 
-**Test.** `SecondThoughtsIT.anEditIsTakenBackThoughItsCommandNeverGotAReply`.
+**A bug of that fix,** which its tester found: the question had no files and no edits, like the cluster's own rebuilds, and so attached to one. The base then took edits that never went live.
+It now has a file of its own.
+
+**Tests.** `SecondThoughtsIT.anEditIsTakenBackThoughItsCommandNeverGotAReply` and `SetAsideRebuildsTest.theRebuildIsNotTakenForTheMigrationOfAnUnknownToken`.
 
 **Cost.** One more write of the base for each `apply`, and a new field in its file. After such a Ctrl-C the next command, even `plan`, needs the role that `apply` needs.

@@ -11,6 +11,8 @@ Then the migration began, and dropped a table.
 so that the history and a command that still waits both tell of a cancel. Requests that are still on their way are [made void](bug-refused-request-goes-live.md).
 `wait` without a number first waits for all requests that are being planned, and "No changes" for all earlier ones.
 
+**A bug of that fix,** which its tester found: "No changes" waited within its turn, which the earlier request needed too, so three applies at once stopped all later ones. It now waits outside.
+
 **Test.** `UnansweredRequestsTest`.
 
 **Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning. On a coordinator of an earlier release `cancel` is as before.

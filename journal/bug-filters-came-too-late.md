@@ -81,6 +81,9 @@ Whatever uses the result evaluates the argument for that value again, and so fai
 
 Of 1,744 runs of 436 drawn views, 731 had failed where PostgreSQL always answers. Now 313 do. None answers where its result depends on the failure, and no further view is refused.
 
+**A bug of that fix,** which its tester found: the value was evaluated again under `IS NULL`. For an argument such as `coalesce(ref::int, 0)` the planner knew the answer, so the view gave NULL
+where PostgreSQL fails. It is now evaluated under a hash.
+
 **Tests.** `aFormulaOfTheTimeGuardsASubquery` and `aSubqueryBehindAFormulaOfTheTimeFailsWhileARowUsesIt`.
 
 **Cost.** Two more aggregates for each such argument, and a read looks for failing rows first. As with any formula of the time, a view below fails only if it uses the value.

@@ -7,10 +7,12 @@
 
 **Cause.** A late copy of an `apply` is void once the journal's revision has moved, but a refusal does not move it. `promote` had no fence at all.
 
-**Fix.** `RequestFence`. The revision that a request follows also holds the coordinator's term and the number of its refusals. `promote` names a revision too.
+**Fix.** `RequestFence`. The revision that a request follows also holds the coordinator's term and the number of requests that it has taken up. `promote` names a revision too.
 Exiting with 5 after every retry would have been true as well, but would have made most refusals during a failover "unknown".
 
-**Tests.** `SecondThoughtsIT.aLateCopyOfARefusedPromotionDoesNotGoLive` and `aLateCopyOfARefusedApplyIsNotJudgedAgain`.
+At first only refusals were counted. The fix's tester then showed that a request which was still on its way outlived a later "No changes", and dropped a table.
 
-**Cost.** `promote` has a new optional field, `after`, and takes one more round trip. A request that crosses somebody's refusal, or a failover, is sent once more.
+**Tests.** `SecondThoughtsIT.aRequestThatIsStillOnItsWayIsVoidAfterNoChanges`, `SecondThoughtsIT.aLateCopyOfARefusedPromotionDoesNotGoLive` and `aLateCopyOfARefusedApplyIsNotJudgedAgain`.
+
+**Cost.** `promote` has a new optional field, `after`, and takes one more round trip. A request that crosses somebody else's, or a failover, is sent once more.
 Both the command and the coordinator must be of this release.

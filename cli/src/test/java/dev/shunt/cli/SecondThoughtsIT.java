@@ -200,6 +200,18 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void aRequestThatIsStillOnItsWayIsVoidAfterNoChanges() throws SQLException {
+        apply(orders("", 0), LOSSY);
+        String late = Json.write(
+                ApplyRequest.of(request(KEPT, LOSSY), "on its way", ME).following(revision()));
+        assertThat(send(request(orders("", 0), LOSSY), ME)).isEqualTo(ApplyReply.NOTHING_TO_DO);
+
+        call("apply", late);
+
+        assertThat(live()).contains("orders");
+    }
+
+    @Test
     void anEditIsTakenBackThoughItsCommandNeverGotAReply() throws IOException {
         Path folder = cluster.graph(orders("", 0));
         assertThat(cluster.shunt("apply", folder.toString(), "--yes", "--track").exit())

@@ -16,7 +16,6 @@ import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Lineage;
 import dev.shunt.change.MigrationReport;
-import dev.shunt.change.PlanOptions;
 import dev.shunt.client.Dialler.Dialled;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.value.SqlState;
@@ -126,11 +125,10 @@ public final class AdminClient implements AutoCloseable {
 
     /**
      * The migration that the request with this token began or queued. If that is still being planned, this waits for it.
-     * Asking begins nothing, as the question follows no revision.
+     * If it has not arrived, it is void.
      */
     public Optional<MigrationReport> migrationOf(String token) {
-        var nothing = new MigrationApi.PlanRequest(List.of(), new PlanOptions(false, false, false, Optional.empty()));
-        return call(MigrationApi.APPLY, MigrationApi.ApplyRequest.of(nothing, token, ""), PLANNING)
+        return call(MigrationApi.APPLY, MigrationApi.ApplyRequest.askingFor(token), PLANNING)
                 .migration();
     }
 

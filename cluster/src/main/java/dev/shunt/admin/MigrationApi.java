@@ -151,6 +151,15 @@ public interface MigrationApi {
                     false);
         }
 
+        /**
+         * Finds the migration that the token's request began, and begins none, as it follows no revision. Its file keeps it
+         * from attaching to one with the same definitions.
+         */
+        public static ApplyRequest askingFor(String token) {
+            var files = List.of(new SourceFile("question.sql", "-- " + token));
+            return of(new PlanRequest(files, new PlanOptions(false, false, false, Optional.empty())), token, "");
+        }
+
         public ApplyRequest expecting(Optional<Expectation> seen) {
             return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait);
         }
@@ -190,7 +199,7 @@ public interface MigrationApi {
 
     /**
      * It changes whenever a request that was sent earlier must no longer take effect. Its lower half grows when a migration
-     * is entered in the journal, swaps or ends. The upper half changes with each refusal, and with the coordinator.
+     * is entered in the journal, swaps or ends. The upper half changes with each request that is taken up, and with the coordinator.
      */
     record Revision(long number) {
         public static Revision of(long ofJournal, int fence) {

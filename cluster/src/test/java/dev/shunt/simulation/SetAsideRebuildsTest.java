@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
@@ -17,10 +18,13 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +58,20 @@ class SetAsideRebuildsTest {
 
         assertThat(status().setAside()).isEmpty();
         assertThat(cluster.state().published().failures()).isNotEmpty();
+    }
+
+    @Test
+    void theRebuildIsNotTakenForTheMigrationOfAnUnknownToken() {
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(1) : Duration.ZERO);
+        setAside("by_customer");
+        world.runUntil("the rebuild", ofSeconds(60), () -> !journal().running().isEmpty());
+
+        var reply = cluster.member(new NodeId(0))
+                .client()
+                .gateway()
+                .administer(MigrationApi.APPLY, MigrationApi.ApplyRequest.askingFor("never sent"));
+
+        assertThat(rehearsal.await(reply).migration()).isEmpty();
     }
 
     @Test

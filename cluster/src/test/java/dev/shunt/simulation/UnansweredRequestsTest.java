@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,22 @@ class UnansweredRequestsTest {
                         .await(cluster.operator.follow(rehearsal.await(begun).orElseThrow()))
                         .phase())
                 .isEqualTo(Phase.DONE);
+    }
+
+    /** Of two equal edits, one is overtaken, and then has only to wait for the first request, which is overtaken too. */
+    @Test
+    void aRequestThatWaitsForAnEarlierOneDoesNotKeepThatFromItsTurn() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        cluster.network.chargeFor(
+                request -> request instanceof ToWorker.TakeSamples ? Duration.ofSeconds(1) : Duration.ZERO);
+        var options = new PlanOptions(false, false, false, Optional.empty());
+        CompletableFuture<Optional<MigrationReport>> slow = beginAndStopInPlanning();
+
+        var one = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", options);
+        var other = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", options);
+
+        rehearsal.await(CompletableFuture.allOf(slow, one, other));
     }
 
     private CompletableFuture<Optional<MigrationReport>> beginAndStopInPlanning() {

@@ -305,6 +305,8 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
             strings = {
                 BAD_SUM,
                 "(SELECT count(ref::int) FROM events WHERE id = e.id + 1)",
+                "(SELECT sum(coalesce(ref::int, 0)) FROM events WHERE id = e.id + 1)",
+                "(SELECT bool_or(ref::int IS DISTINCT FROM 1) FROM events WHERE id = e.id + 1)",
                 "(SELECT ref::int FROM events WHERE id = e.id + 1)",
                 "(SELECT max(10 / (id - 2)) FROM events WHERE id <= e.id + 1)"
             })

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Answers {@code apply}: finds the request's migration if it has one, and otherwise begins it, queues it or refuses it. */
@@ -54,16 +55,18 @@ public final class MigrationIntake {
         Journal journal = term.state().journal();
         String fingerprint = fingerprintOf(request);
         Optional<ApplyReply> known = find(request, fingerprint, journal);
-        if (known.isPresent()) {
-            return CompletableFuture.completedFuture(migrations.fence().answered(known.get()));
-        }
         RequestFence fence = migrations.fence();
-        if (request.after().filter(fence::admits).isEmpty()) {
+        if (known.isEmpty()
+                && request.after().isPresent()
+                && !fence.admits(request.after().get())) {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
-        CompletableFuture<ApplyReply> reply = starter.untilDecided(() -> attempt(request, fingerprint))
+        fence.voidAllSent();
+        if (known.isPresent() || request.after().isEmpty()) {
+            return CompletableFuture.completedFuture(known.orElseGet(fence::askAgain));
+        }
+        CompletableFuture<ApplyReply> reply = decide(request, fingerprint)
                 .thenComposeAsync(this::awaitBriefly, term.loop())
-                .thenApplyAsync(fence::answered, term.loop())
                 .whenCompleteAsync((_, _) -> underWay.remove(request.token()), term.loop());
         underWay.add(request, reply);
         return reply;
@@ -80,6 +83,22 @@ public final class MigrationIntake {
 
     public CompletableFuture<Void> allAnswered() {
         return underWay.allAnswered();
+    }
+
+    /**
+     * A request with nothing to do may take back an earlier one that is still being planned, so it is judged again after that.
+     * It must not wait within its turn, which the other may need.
+     */
+    private CompletableFuture<ApplyReply> decide(ApplyRequest request, String fingerprint) {
+        CompletableFuture<Void> earlier = underWay.allAnswered();
+        boolean isFirst = earlier.isDone();
+        Supplier<CompletableFuture<ApplyReply>> judge = () -> starter.untilDecided(() -> attempt(request, fingerprint));
+        return judge.get()
+                .thenComposeAsync(
+                        reply -> isFirst || !reply.equals(ApplyReply.NOTHING_TO_DO)
+                                ? CompletableFuture.completedFuture(reply)
+                                : earlier.thenComposeAsync(_ -> judge.get(), term.loop()),
+                        term.loop());
     }
 
     /** Empty if the journal has moved on meanwhile. If the step took effect, the next attempt finds its migration. */
@@ -100,7 +119,7 @@ public final class MigrationIntake {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
                             case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
                             case Admission.Admitted(PlannedChange planned, Forecast _)
-                            when planned.plan().tables().isEmpty() -> nothingToDo(request, journal);
+                            when planned.plan().tables().isEmpty() -> nothingToDo(journal);
                             case Admission.Admitted admitted
                             when underWay.isWithdrawn(request.token()) ->
                                 enqueue(id, request, fingerprint, admitted.planned());
@@ -128,15 +147,8 @@ public final class MigrationIntake {
                         .flatMap(expected -> Staleness.ofGraph(expected, journal)));
     }
 
-    /**
-     * This may take back an earlier request that is still being planned. And definitions that have only just been swapped in
-     * cannot be read from every node yet.
-     */
-    private CompletableFuture<Optional<ApplyReply>> nothingToDo(ApplyRequest request, Journal journal) {
-        CompletableFuture<Void> earlier = underWay.answeredBefore(request.token());
-        if (!earlier.isDone() || journal.revision() != term.state().journal().revision()) {
-            return earlier.thenApply(_ -> Optional.empty());
-        }
+    /** Definitions that have only just been swapped in cannot be read from every node yet. */
+    private CompletableFuture<Optional<ApplyReply>> nothingToDo(Journal journal) {
         return journal.swapping()
                 .map(last -> migrations.watch(last.migration().id()).thenApply(_ -> Optional.<ApplyReply>empty()))
                 .orElseGet(() -> answer(ApplyReply.NOTHING_TO_DO));

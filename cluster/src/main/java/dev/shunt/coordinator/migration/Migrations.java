@@ -90,6 +90,7 @@ public final class Migrations {
         if (!request.after().map(fence::admits).orElse(true)) {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
+        fence.voidAllSent();
         // During a large load the frontier stands still, and only twins show what has been written since.
         List<RowFailure> failures = term.ledger()
                 .interim()
@@ -102,9 +103,9 @@ public final class Migrations {
                 .or(() -> held.get()
                         .obstacle(
                                 held.get().retakenChecks(term.state().journal().live()), failures))
-                .map(obstacle -> CompletableFuture.completedFuture(fence.answered(refusal(
+                .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
-                        migration, obstacle))))
+                        migration, obstacle)))
                 .orElseGet(() -> term.append(swap(migration))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));

@@ -6,21 +6,21 @@ import dev.shunt.coordinator.term.LeaderTerm;
 
 /**
  * Voids the late copies of a request. A command that gets no answer asks another node, and its first copy may still arrive
- * at any time. So a request names the revision that it follows, and every answer that ends it changes the revision. A
- * refusal is not in the log, so it is counted here, and the next coordinator's revisions differ by its term.
+ * at any time. So a request names the revision that it follows, and each one that the coordinator takes up
+ * changes the revision. Not all of them reach the log, so they are counted here, and the next coordinator's revisions differ by its term.
  */
 public final class RequestFence {
-    private static final long REFUSALS_BETWEEN_TERMS = 1_000_003;
+    private static final long REQUESTS_BETWEEN_TERMS = 1_000_003;
 
     private final LeaderTerm term;
-    private long refusals;
+    private long requests;
 
     RequestFence(LeaderTerm term) {
         this.term = term;
     }
 
     public Revision revision() {
-        int fence = 1 + Math.floorMod(term.number() * REFUSALS_BETWEEN_TERMS + refusals, Integer.MAX_VALUE);
+        int fence = 1 + Math.floorMod(term.number() * REQUESTS_BETWEEN_TERMS + requests, Integer.MAX_VALUE);
         return Revision.of(term.state().journal().revision(), fence);
     }
 
@@ -34,16 +34,8 @@ public final class RequestFence {
         return ApplyReply.askAgainAfter(revision().number());
     }
 
-    /** To be called before the reply leaves. */
-    ApplyReply answered(ApplyReply reply) {
-        if (reply.problem().isPresent()) {
-            voidAllSent();
-        }
-        return reply;
-    }
-
     /** A command that is still there just asks again. */
     void voidAllSent() {
-        refusals++;
+        requests++;
     }
 }

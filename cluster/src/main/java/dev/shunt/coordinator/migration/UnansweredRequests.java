@@ -49,18 +49,8 @@ final class UnansweredRequests {
     }
 
     CompletableFuture<Void> allAnswered() {
-        return answered(List.copyOf(byToken.values()));
-    }
-
-    /** Only older ones, so that no two wait for each other. */
-    CompletableFuture<Void> answeredBefore(String token) {
-        return answered(byToken.values().stream()
-                .takeWhile(entry -> !entry.token.equals(token))
-                .toList());
-    }
-
-    private static CompletableFuture<Void> answered(List<Entry> entries) {
-        return CompletableFuture.allOf(entries.stream().map(Entry::reply).toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(
+                        byToken.values().stream().map(Entry::reply).toArray(CompletableFuture<?>[]::new))
                 .exceptionally(_ -> null);
     }
 }

@@ -90,7 +90,10 @@ final class CarriedFailures {
             Expression value, Expression argument, Expression count, Expression witness) {
         Expression again = Expressions.replaceLeaves(argument, leaf -> leaf instanceof Column ? witness : leaf);
         Expression someFailed = TypedCalls.test(Function.GREATER, count, new Constant(0L, Type.BIGINT));
-        Expression failing = TypedCalls.onlyIf(TypedCalls.isNull(again), value);
+        // The test only has to evaluate it. The planner would answer one such as IS NULL by itself, where it can.
+        Expression hash = new Call(Function.HASH, List.of(again), Type.BIGINT);
+        Expression failing =
+                TypedCalls.onlyIf(TypedCalls.test(Function.EQUAL, hash, new Constant(0L, Type.BIGINT)), value);
         return new Call(Function.CASE, List.of(someFailed, failing, value), value.type());
     }
 }
