@@ -75,7 +75,14 @@ The two requests that killed the coordinator are refused.
 
 ## A table that could not be read
 Trying that fix showed that a node of 3 GB took one table with 80 MB of defaults, and writes to it, but failed every backup. A scan carries the defaults, and a message may have 65 MiB.
-`BaseTables` now refuses to create a table with more. No backup can hold one. The test is `PlanningAllowanceTest.noHeapMakesRoomForATableThatCouldNotBeRead`.
+The first fix refused to create such a table. A tester of that fix found two more ways:
+- A table that got its 68 MB of defaults later was read and backed up, but a restore creates it with them. What a scan carries are the values for rows that lack a column, and a new table has no such row.
+  So `BaseTables` now refuses nothing, and leaves those values NULL if they would take over 32 MiB. Earlier backups are mended too.
+- Those of dropped columns stay. Nine rounds of adding and dropping 7.6 MB left a table of one column that no query could read. `Slots` now refuses a column with a default if all of them would take over 48 MiB.
+
+**Tests.** `PlanningAllowanceTest.aTableWithMoreDefaultsThanAMessageHolds…` and the one after it.
+
+**Cost.** A table at that limit takes new columns only without a default, which can be set afterwards for new rows. One that an earlier build let grow past 65 MiB is not mended.
 
 ## What is left
 It was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.

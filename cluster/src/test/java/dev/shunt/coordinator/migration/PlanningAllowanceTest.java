@@ -166,10 +166,35 @@ class PlanningAllowanceTest {
     }
 
     @Test
-    void noHeapMakesRoomForATableThatCouldNotBeRead() {
-        String table = "CREATE TABLE u (%s);".formatted(each(36, "c%d TEXT DEFAULT repeat('x', 1900000)", ","));
+    void aTableWithMoreDefaultsThanAMessageHoldsCanBeCreatedAndScanned() {
+        apply(AMPLE, "CREATE TABLE u (%s);".formatted(each(36, "c%d TEXT DEFAULT repeat('x', 1900000)", ",")));
 
-        assertThatThrownBy(() -> apply(AMPLE, table)).hasMessageContaining("neither read nor backed up");
+        assertThat(bytesOfAScanOf("u")).isLessThan(1 << 20);
+        assertThat(live.catalog().tables().get("u").definition().columns())
+                .filteredOn(column -> column.defaultValue().value() != null)
+                .hasSize(36);
+    }
+
+    @Test
+    void theDefaultsOfDroppedColumnsDoNotPileUpUntilATableCannotBeScanned() {
+        String bare = "CREATE TABLE u (id INT PRIMARY KEY);";
+        String wide = "CREATE TABLE u (id INT PRIMARY KEY, %s);"
+                .formatted(each(4, "c%d TEXT DEFAULT repeat('x', 1900000)", ","));
+        apply(AMPLE, bare);
+
+        assertThatThrownBy(() -> {
+                    for (int round = 0; round < 9; round++) {
+                        apply(AMPLE, wide);
+                        apply(AMPLE, bare);
+                    }
+                })
+                .hasMessageContaining("dropped columns");
+        apply(AMPLE, "CREATE TABLE u (id INT PRIMARY KEY, plain TEXT);");
+        assertThat(bytesOfAScanOf("u")).isLessThan(60 << 20);
+    }
+
+    private int bytesOfAScanOf(String table) {
+        return Codec.encode(live.catalog().tables().get(table).store()).length;
     }
 
     @Test

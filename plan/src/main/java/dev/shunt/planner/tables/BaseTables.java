@@ -15,7 +15,6 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.parse.RenamingComments;
-import dev.shunt.value.RowCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,8 +25,8 @@ import java.util.stream.IntStream;
 
 /** Changes base tables without touching a row. What would need the rows tested or rewritten is refused. */
 public final class BaseTables {
-    /** A scan carries its table's defaults, and no message between nodes is longer. */
-    private static final long MAX_DEFAULT_BYTES = 65 << 20;
+    /** A scan carries its table's missing values. This leaves room for those of columns that are added later. */
+    private static final long MAX_CARRIED_BYTES = 32 << 20;
 
     private final boolean allowDataLoss;
     private final List<SourceFile> liveSources;
@@ -80,13 +79,11 @@ public final class BaseTables {
         note(table.name(), Action.CREATE, "it starts empty");
         List<Expression.Constant> missing =
                 table.columns().stream().map(ColumnDefinition::defaultValue).toList();
-        long defaultBytes = missing.stream()
-                .mapToLong(constant -> RowCodec.encode(new Object[] {constant.value()}).length)
-                .sum();
-        if (defaultBytes > MAX_DEFAULT_BYTES) {
-            throw new Refusal(
-                    "Cannot create %s: its defaults take over %d bytes, and it could be neither read nor backed up. Give it smaller defaults."
-                            .formatted(table.name(), MAX_DEFAULT_BYTES));
+        if (Slots.storedBytes(missing) > MAX_CARRIED_BYTES) {
+            // No row of a new table lacks a slot, so these values are never read.
+            missing = table.columns().stream()
+                    .map(column -> new Expression.Constant(null, column.type()))
+                    .toList();
         }
         return new Writable(
                 table,

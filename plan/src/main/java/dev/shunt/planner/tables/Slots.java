@@ -27,6 +27,9 @@ final class Slots {
     /** With the 2 MiB that a row may have when it is written, the smallest node can still restore it. */
     private static final long MAX_DEFAULT_BYTES = 9 << 20;
 
+    /** A scan carries the missing values of all slots, also of dropped columns, in a message of at most 65 MiB. */
+    private static final long MAX_CARRIED_BYTES = 48 << 20;
+
     private final Writable before;
     private final TableDefinition table;
     private final List<Integer> slots = new ArrayList<>();
@@ -82,6 +85,14 @@ final class Slots {
                                     + " and a backup of it could not be restored. Give them smaller defaults.")
                             .formatted(table.name(), MAX_DEFAULT_BYTES));
         }
+        List<Expression.Constant> added =
+                missingValues.subList(before.store().missingValues().size(), missingValues.size());
+        if (storedBytes(added) > 0 && storedBytes(missingValues) > MAX_CARRIED_BYTES) {
+            throw new Refusal(
+                    ("Cannot add columns with defaults to %s: with those of its dropped columns they would take over %d bytes,"
+                                    + " and it could not be read. Add them without defaults, or use a new table.")
+                            .formatted(table.name(), MAX_CARRIED_BYTES));
+        }
         var store = new Store.Table(before.store().id(), before.store().keyColumns(), List.copyOf(missingValues));
         return new Writable(table, store, List.copyOf(slots), List.copyOf(conversions));
     }
@@ -89,6 +100,14 @@ final class Slots {
     static Refusal refusal(String action, String why) {
         return new Refusal("Cannot %s: %s. Add a new column or table, copy the data to it, and drop the old one."
                 .formatted(action, why));
+    }
+
+    static long storedBytes(List<Expression.Constant> values) {
+        return values.stream()
+                .map(Expression.Constant::value)
+                .filter(Objects::nonNull)
+                .mapToLong(value -> RowCodec.encode(new Object[] {value}).length)
+                .sum();
     }
 
     /** Each as it is stored or as text, whichever is longer. */
