@@ -66,11 +66,28 @@ from the first, the second read 10 rows as the first's under this release, and w
 **Tests.** `UnverifiedReplicasTest`, and `FoundedAgainIT.norDoesTheFolderOfANodeThatNeverVoted…`. On the folders of `40f579d`, all 40 rows are now right, also beside voters of that release. Of ten nodes that were stopped for the upgrade, three compared a shard and went on. With one folder swapped they waited until that node was stopped.
 
 **Cost.** At its first start under this release, a node of such a cluster that has no log copies all its replicas again, or reads them through. It needs disk for four more at a time.
-If all were stopped, a shard that no voter holds is unavailable until two of its holders are up and have read it. A last copy is kept, but only a person can [vouch for it](../docs/operations.md#upgrades).
+If all were stopped, a shard that no voter holds is unavailable until its holders have read it.
 The earlier release does not see unverified replicas. There is one more endpoint, asked at any level, and one more file.
 
+## What that fix broke: a last copy
+**How it showed.** A tester of the fix stopped seven nodes of `40f579d` for the upgrade, and one did not come back. Of a shard's other two holders, the voter had stopped a checkpoint early.
+The third had the only current replica, and set it aside. The cluster never served. `status` said that no node had a copy, for which the documents advise a restore.
+
+**Cause.** A replica was taken back only if a second one was the same, and the coordinator was not told of unverified ones.
+
+**Fix.** A folder is one cluster's as a whole, so its other replicas can speak for a last copy. The voter's older replica cannot: the checkpoint it has is gone from the newer one.
+- When no other holder has answered for 10 s, the node asks for the digests of all its other shards, also from holders that were never in doubt. No checkpoint passes while a shard is missing, so they can still be compared.
+- It takes the last copy back if none differs, and one that is the same is not empty. It waits while a node of the earlier release is up, which may hold the shard and cannot say so.
+- Meanwhile it deletes no unverified replica, so the evidence outlasts a restart.
+- Its report lists the unverified replicas. `status` names the node, the shard and [the remedy](../docs/operations.md#upgrades).
+
+**Tests.** `UnverifiedReplicasTest.aLastCopyIsUsedIf…` and the three after it, and `MissingShardsTest`. The tester's case now serves by itself, with all rows.
+
+**Cost.** One endpoint, and a field that only a coordinator of this release is sent. Such a start takes 10 s more, and the time to read that node's shards on all their holders.
+A last copy with no such evidence still waits for another holder, or for a person.
+
 ## What is left
-All of it ends when the cluster is named. `FoundingDiscoveryTest` and `UnverifiedReplicasTest` each have a case that is expected to fail.
+All of it ends when the cluster is named. `FoundingDiscoveryTest` and `UnverifiedReplicasTest` have cases that are expected to fail.
 - **A node that still runs the earlier release.** No fix is possible in general. Take three voters, of which two still run it, and one of those has the other cluster's folder with a later term.
   These two are a majority. They elect that node, commit its log and answer clients, and not one line of a later release runs on the way. The third can at most refuse to follow.
   With only one such node, a later release could refuse it. But its greeting has only the cluster's name, its shards and its founders, and its votes and appends only terms and indexes.
@@ -78,3 +95,5 @@ All of it ends when the cluster is named. `FoundingDiscoveryTest` and `Unverifie
 - **A log with no swap in it** has no id, and cannot be told from that of a voter which lags. It is that of a cluster which never had a table, and does harm only if its term is the later one. No fix was tried.
 - **Two folders of one other cluster** agree with each other. They are taken back if their checkpoint has the recorded numbers, and no true holder of the shard is up.
   To wait for all nodes would narrow that, but one dead node would then keep an upgraded cluster down.
+- **Another cluster's last copy** is taken back if its checkpoint has the recorded numbers, no true holder is up, and all else in its folder that can be compared is the same, and not all empty.
+  Only the holders that are away could show that it differs.

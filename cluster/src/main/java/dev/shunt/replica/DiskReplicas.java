@@ -45,6 +45,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
     private static final Duration VERIFY_INTERVAL = Duration.ofMillis(250);
+    private static final Duration LAST_COPY_GRACE = Duration.ofSeconds(10);
     private static final int LEVEL_THAT_SALVAGES = 2;
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
 
@@ -124,7 +125,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     public void startVerifying(Supplier<ClusterShape> shape) {
         var _ = resources.submit(() -> {
             while (!unverified.present().isEmpty()) {
-                verify(shape.get().nodes());
+                verify(shape.get().nodes(), LAST_COPY_GRACE);
                 Thread.sleep(VERIFY_INTERVAL);
             }
             return null;
@@ -132,8 +133,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     /** Blocks. */
-    void verify(List<NodeId> nodes) throws InterruptedException {
-        unverified.review(recorded, nodes);
+    void verify(List<NodeId> nodes, Duration grace) throws InterruptedException {
+        unverified.review(recorded, nodes, grace);
     }
 
     /** Until it is closed. */
@@ -223,6 +224,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             }
         });
         return present;
+    }
+
+    @Override
+    public Set<ShardId> unverified(CheckpointId checkpoint) {
+        return unverified.holding(checkpoint);
     }
 
     @Override

@@ -60,6 +60,11 @@ public interface ShardReplicas {
     /** The shards with anything on this disk. */
     Set<ShardId> present();
 
+    /** The shards with a replica that holds the checkpoint, but is not used because it may be another cluster's. */
+    default Set<ShardId> unverified(CheckpointId checkpoint) {
+        return Set.of();
+    }
+
     CompletableFuture<Void> discard(ShardId shard);
 
     Pressure pressure();

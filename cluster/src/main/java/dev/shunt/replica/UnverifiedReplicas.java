@@ -13,18 +13,19 @@ import dev.shunt.value.Since;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,18 +33,23 @@ import org.slf4j.LoggerFactory;
 /**
  * The replicas of a folder that may be another cluster's, whose checkpoints have the same numbers. The node counts as not having
  * them, so it is sent a copy from any node that does. Where all holders are in doubt, they compare their contents, and take their
- * replicas back if there are at least two and all are the same. One is deleted only once the cluster has a copy in its place.
+ * replicas back if all are the same. A last copy has nothing to be compared with, so the folder's other replicas are compared in its
+ * place. One is deleted only once the cluster has a copy of it.
  */
 final class UnverifiedReplicas {
     static final String FOLDER = "unverified";
 
     private static final Logger LOG = LoggerFactory.getLogger(UnverifiedReplicas.class);
-    private static final long PATIENCE_SECONDS = 5;
 
     /** It is asked at every feature level. A node that does not know it has no replica in doubt, and can be copied from. */
     @Since(2)
     private static final Endpoint<Question, Answer> DIGEST =
             new Endpoint<>("replica.digest", Question.class, Answer.class);
+
+    /** The same, but a replica that was never in doubt is read too. */
+    @Since(2)
+    private static final Endpoint<Question, Answer> ANY_DIGEST =
+            new Endpoint<>("replica.any-digest", Question.class, Answer.class);
 
     private final Transport transport;
     private final Resources resources;
@@ -51,7 +57,12 @@ final class UnverifiedReplicas {
     private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
     private final Map<Question, CompletableFuture<String>> digests = new ConcurrentHashMap<>();
     private final Map<Question, String> takenBack = new ConcurrentHashMap<>();
+    private final Map<Question, CompletableFuture<String>> digestsInUse = new ConcurrentHashMap<>();
     private final Set<String> warnings = new HashSet<>();
+    private long lastCopySinceNanos;
+    private boolean hasLastCopy;
+    /** While one may be a last copy, the others are the evidence for or against it. */
+    private volatile boolean keepsAll = true;
 
     record Question(ShardId shard, CheckpointId checkpoint) {}
 
@@ -63,6 +74,7 @@ final class UnverifiedReplicas {
         this.resources = resources;
         this.inUse = inUse;
         transport.serve(DIGEST, (_, question) -> CompletableFuture.completedFuture(answer(question)));
+        transport.serve(ANY_DIGEST, (_, question) -> CompletableFuture.completedFuture(answerOfAny(question)));
     }
 
     /** A shard that has one already keeps the replica that it has been sent since. */
@@ -87,38 +99,67 @@ final class UnverifiedReplicas {
         return replicas.keySet();
     }
 
-    /** Blocks, and is for one thread. */
-    void review(CheckpointId recorded, List<NodeId> nodes) throws InterruptedException {
+    Set<ShardId> holding(CheckpointId checkpoint) {
+        var shards = new TreeSet<ShardId>();
+        replicas.forEach((shard, replica) -> {
+            if (replica.holds(checkpoint)) {
+                shards.add(shard);
+            }
+        });
+        return shards;
+    }
+
+    /**
+     * Blocks, and is for one thread.
+     *
+     * @param grace how long a last copy waits for nodes that may only be slow to start
+     */
+    void review(CheckpointId recorded, List<NodeId> nodes, Duration grace) throws InterruptedException {
         if (recorded.equals(CheckpointId.ORIGIN)) {
             return;
         }
-        var questions = new HashMap<Question, Map<NodeId, CompletableFuture<Answer>>>();
-        replicas.forEach((shard, replica) -> {
-            var question = new Question(shard, recorded);
-            if (replica.holds(recorded) && !inUse.apply(shard).holds(recorded)) {
-                questions.put(question, askOthers(question, nodes));
+        var polls = new TreeMap<ShardId, DigestPoll>();
+        for (ShardId shard : holding(recorded)) {
+            if (!inUse.apply(shard).holds(recorded)) {
+                polls.put(shard, new DigestPoll(transport, DIGEST, new Question(shard, recorded), nodes));
             }
-        });
+        }
+        for (DigestPoll poll : polls.values()) {
+            attempt(poll.question().shard(), () -> compare(poll));
+        }
+        List<Question> lastCopies = polls.values().stream()
+                .filter(DigestPoll::findsNoHolder)
+                .map(DigestPoll::question)
+                .toList();
+        if (!hasLastCopy) {
+            lastCopySinceNanos = System.nanoTime();
+        }
+        hasLastCopy = !lastCopies.isEmpty();
+        keepsAll = hasLastCopy;
+        if (!hasLastCopy) {
+            discardReplaced(recorded);
+        } else if (System.nanoTime() - lastCopySinceNanos >= grace.toNanos() && othersVouch(recorded, nodes)) {
+            for (Question each : lastCopies) {
+                attempt(each.shard(), () -> takeBack(each));
+            }
+        }
+    }
+
+    private void discardReplaced(CheckpointId recorded) throws InterruptedException {
         for (Map.Entry<ShardId, Replica> each : replicas.entrySet()) {
-            var question = new Question(each.getKey(), recorded);
-            try {
-                if (questions.containsKey(question)) {
-                    compare(question, each.getValue(), questions.get(question));
-                }
+            attempt(each.getKey(), () -> {
                 // A deposed coordinator may have told of an old checkpoint.
                 if (inUse.apply(each.getKey()).holds(recorded)
                         && !each.getValue().holdings().get().goesBeyond(recorded)) {
                     discard(each.getKey()).get();
                 }
-            } catch (IOException | ExecutionException | RuntimeException e) {
-                warnOnce("The unverified replica of %s cannot be used: %s".formatted(each.getKey(), e));
-            }
+            });
         }
     }
 
     CompletableFuture<Void> discard(ShardId shard) {
         Replica replica = replicas.get(shard);
-        return replica == null
+        return replica == null || keepsAll
                 ? CompletableFuture.completedFuture(null)
                 : replica.discard().thenRun(() -> replicas.remove(shard));
     }
@@ -127,56 +168,67 @@ final class UnverifiedReplicas {
         return replicas.values().stream().map(Replica::close).toList();
     }
 
-    private Map<NodeId, CompletableFuture<Answer>> askOthers(Question question, List<NodeId> nodes) {
-        var answers = new TreeMap<NodeId, CompletableFuture<Answer>>();
-        nodes.stream()
-                .filter(node -> !node.equals(transport.self()))
-                .forEach(node -> answers.put(
-                        node,
-                        transport
-                                .call(node, DIGEST, question)
-                                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                                .exceptionally(_ -> new Answer(false, Optional.empty()))));
-        return answers;
-    }
-
-    private void compare(Question question, Replica replica, Map<NodeId, CompletableFuture<Answer>> answers)
-            throws IOException, InterruptedException, ExecutionException {
-        var holders = new TreeMap<NodeId, String>();
-        for (Map.Entry<NodeId, CompletableFuture<Answer>> each : answers.entrySet()) {
-            Answer answer = each.getValue().get();
-            if (answer.holds() && answer.digest().isEmpty()) {
-                return;
-            }
-            answer.digest().ifPresent(digest -> holders.put(each.getKey(), digest));
-        }
-        if (holders.isEmpty()) {
-            warnOnce("The replica of %s is unverified, and waits for another node that holds it"
-                    .formatted(question.shard()));
+    private void compare(DigestPoll poll) throws IOException, InterruptedException, ExecutionException {
+        if (poll.awaitsADigest()) {
             return;
         }
-        String own = digestOf(question, replica).get();
-        if (holders.values().stream().allMatch(own::equals)) {
-            takeBack(question, replica, own);
-        } else {
-            holders.put(transport.self(), own);
-            warnOnce(
-                    "The unverified replicas of %s differ, so a folder is another cluster's. Start that node with an empty one: %s"
-                            .formatted(question.shard(), holders));
+        if (poll.digests().isEmpty()) {
+            warnOnce("The replica of %s is unverified, and no node of this release that is up has another"
+                    .formatted(poll.question().shard()));
+        } else if (agrees(poll)) {
+            takeBack(poll.question());
         }
     }
 
-    private void takeBack(Question question, Replica replica, String digest)
-            throws IOException, InterruptedException, ExecutionException {
+    /** Whether each replica here is the same as all others of its shard. One of them must not be empty, as any cluster's may be. */
+    private boolean othersVouch(CheckpointId recorded, List<NodeId> nodes) throws InterruptedException {
+        List<DigestPoll> polls = holding(recorded).stream()
+                .map(shard -> new DigestPoll(transport, ANY_DIGEST, new Question(shard, recorded), nodes))
+                .toList();
+        if (polls.stream().anyMatch(poll -> poll.awaitsADigest() || !poll.isUnderstood())) {
+            return false;
+        }
+        boolean vouched = false;
+        try {
+            for (DigestPoll poll : polls) {
+                if (!poll.digests().isEmpty()) {
+                    if (!agrees(poll)) {
+                        return false;
+                    }
+                    vouched |= !replica(poll.question()).isEmpty(recorded).get();
+                }
+            }
+        } catch (ExecutionException | RuntimeException e) {
+            warnOnce("The unverified replicas cannot be compared: " + e);
+            return false;
+        }
+        if (!vouched) {
+            warnOnce("No other replica in this folder shows whose it is, so an unverified last copy is not used");
+        }
+        return vouched;
+    }
+
+    private boolean agrees(DigestPoll poll) throws InterruptedException, ExecutionException {
+        Map<NodeId, String> holders = poll.digests();
+        holders.put(transport.self(), ownDigest(poll.question()));
+        if (Set.copyOf(holders.values()).size() == 1) {
+            return true;
+        }
+        warnOnce("The replicas of %s differ, so a folder is another cluster's. Start that node with an empty one: %s"
+                .formatted(poll.question().shard(), holders));
+        return false;
+    }
+
+    private void takeBack(Question question) throws IOException, InterruptedException, ExecutionException {
         try (Scratch.Place copy = resources.scratch().newPlace()) {
-            replica.exportDatabase(copy.path(), question.checkpoint()).get();
+            replica(question).exportDatabase(copy.path(), question.checkpoint()).get();
             Disk.flush(copy.path());
-            takenBack.put(question, digest);
+            takenBack.put(question, ownDigest(question));
             inUse.apply(question.shard())
                     .takeIfBehind(copy, question.checkpoint())
                     .get();
         }
-        LOG.info("The replica of {} is the same as the others', and is used again", question.shard());
+        LOG.info("The replica of {} is verified, and is used again", question.shard());
     }
 
     private Answer answer(Question question) {
@@ -186,23 +238,53 @@ final class UnverifiedReplicas {
         } else if (replica == null || !replica.holds(question.checkpoint())) {
             return new Answer(false, Optional.empty());
         }
-        return new Answer(
-                true,
-                Optional.ofNullable(
-                        digestOf(question, replica).exceptionally(_ -> null).getNow(null)));
+        return answerWith(digestOf(question, replica, digests));
     }
 
-    private CompletableFuture<String> digestOf(Question question, Replica replica) {
-        return digests.compute(
+    private Answer answerOfAny(Question question) {
+        Replica replica = inUse.apply(question.shard());
+        return replica.holds(question.checkpoint()) && !takenBack.containsKey(question)
+                ? answerWith(digestOf(question, replica, digestsInUse))
+                : answer(question);
+    }
+
+    private static Answer answerWith(CompletableFuture<String> digest) {
+        return new Answer(
+                true, Optional.ofNullable(digest.exceptionally(_ -> null).getNow(null)));
+    }
+
+    private Replica replica(Question question) {
+        return Objects.requireNonNull(replicas.get(question.shard()), "it was discarded");
+    }
+
+    private String ownDigest(Question question) throws InterruptedException, ExecutionException {
+        return digestOf(question, replica(question), digests).get();
+    }
+
+    private static CompletableFuture<String> digestOf(
+            Question question, Replica replica, Map<Question, CompletableFuture<String>> cache) {
+        return cache.compute(
                 question,
                 (_, known) -> known == null || known.isCompletedExceptionally()
                         ? replica.digest(question.checkpoint())
                         : known);
     }
 
+    private void attempt(ShardId shard, Task task) throws InterruptedException {
+        try {
+            task.run();
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            warnOnce("The unverified replica of %s cannot be used: %s".formatted(shard, e));
+        }
+    }
+
     private void warnOnce(String warning) {
         if (warnings.add(warning)) {
             LOG.warn(warning);
         }
+    }
+
+    private interface Task {
+        void run() throws IOException, InterruptedException, ExecutionException;
     }
 }

@@ -165,7 +165,9 @@ public final class Worker {
                 speed.read(probe.slowIn()),
                 slowIn,
                 Optional.of(trail.deaths()).filter(deaths -> !deaths.isEmpty()),
-                Optional.of(trail.interruptedIn()).filter(stores -> !stores.isEmpty()));
+                Optional.of(trail.interruptedIn()).filter(stores -> !stores.isEmpty()),
+                Optional.<SortedSet<ShardId>>of(new TreeSet<>(replicas.unverified(upkeep.recorded())))
+                        .filter(shards -> !shards.isEmpty() && termThatCompares == term));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -9,10 +9,17 @@ import static dev.shunt.replica.Rig.assertRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import dev.shunt.transport.TransportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 class UnverifiedReplicasTest {
     private static final List<NodeId> ALL = List.of(A, B, C);
+    private static final ShardId SECOND = new ShardId(8);
 
     @TempDir
     Path folder;
@@ -121,6 +129,108 @@ class UnverifiedReplicasTest {
         assertRows(rig.lead(B), SPACE, 200);
     }
 
+    @Test
+    void aLastCopyIsUsedIfTheFoldersOtherReplicasAreTheClusters() throws Exception {
+        leaveALastCopy(rig.folder(C), rig.folder(A), rig.folder(C));
+        rig.node(C).install(rig.recorded).join();
+        rig.node(C).repair(SECOND, A).join();
+        for (int round = 0; round < 10; round++) {
+            rig.node(C).verify(ALL, Duration.ofDays(1));
+        }
+        rig.node(C).discard(SECOND).join();
+        assertThat(holds(C)).isFalse();
+        assertThat(rig.node(C).unverified(rig.recorded)).containsExactly(SHARD, SECOND);
+
+        while (!holds(C)) {
+            verifyForLong(C);
+        }
+
+        assertRows(rig.lead(C), SPACE, 200);
+    }
+
+    @Test
+    void butNotIfOneOfThemDiffers() throws Exception {
+        leaveALastCopy(other.folder(C), rig.folder(A), other.folder(C));
+        rig.stop(A);
+        rig.stop(C);
+        copyShard(rig.folder(B), rig.folder(A), new ShardId(1));
+        copyShard(rig.folder(B), rig.folder(C), new ShardId(1));
+        rig.start(A);
+        startUnverified(C);
+
+        verifyForLong(C);
+
+        assertThat(holds(C)).isFalse();
+    }
+
+    @Test
+    void norIfTheyAreEmpty() throws Exception {
+        var blank = new Rig(folder.resolve("blank"), 4 << 20);
+        blank.checkpoint(B, C);
+        blank.checkpoint(B, C);
+        blank.close();
+        leaveALastCopy(other.folder(C), blank.folder(A), blank.folder(C));
+
+        verifyForLong(C);
+
+        assertThat(rig.node(A).holds(SECOND, rig.recorded)).isTrue();
+        assertThat(holds(C)).isFalse();
+    }
+
+    @Test
+    void norWhileANodeOfAnEarlierReleaseMayHaveAnother() throws Exception {
+        leaveALastCopy(other.folder(C), rig.folder(A), rig.folder(C));
+        Transport earlier = rig.network.join(B);
+        for (String name : List.of("replica.digest", "replica.any-digest")) {
+            earlier.serve(
+                    new Endpoint<>(name, UnverifiedReplicas.Question.class, UnverifiedReplicas.Answer.class),
+                    (_, _) -> CompletableFuture.failedFuture(
+                            new TransportException(B + " does not serve that request yet")));
+        }
+
+        verifyForLong(C);
+
+        assertThat(holds(C)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D2: another cluster's last copy is used if all else in its folder is the same as this cluster's",
+            withExceptions = AssertionError.class)
+    void norIfOnlyTheLastCopyDiffers() throws Exception {
+        leaveALastCopy(other.folder(C), rig.folder(A), rig.folder(C));
+        while (!holds(C)) {
+            verifyForLong(C);
+        }
+        assertRows(rig.lead(C), SPACE, 200);
+    }
+
+    /** B is dead, and only C has the shard, unverified. A and C have a second one. Each is copied from the given folder. */
+    private void leaveALastCopy(Path lastCopy, Path secondOfA, Path secondOfC) throws IOException {
+        ALL.forEach(rig::stop);
+        Path a = folder.resolve("a");
+        Path c = folder.resolve("c");
+        copyShard(lastCopy, c, SHARD);
+        copyShard(secondOfA, a, SECOND);
+        copyShard(secondOfC, c, SECOND);
+        Files.move(rig.folder(A), folder.resolve("lost-a"));
+        Files.move(rig.folder(C), folder.resolve("lost-c"));
+        Files.move(a, rig.folder(A));
+        Files.move(c, rig.folder(C));
+        rig.start(A);
+        startUnverified(C);
+    }
+
+    private static void copyShard(Path from, Path to, ShardId as) throws IOException {
+        Path source = from.resolve(SHARD.toString());
+        Path target = Files.createDirectories(to).resolve(as.toString());
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
     private boolean holds(NodeId node) {
         return rig.node(node).holds(SHARD, rig.recorded);
     }
@@ -128,7 +238,7 @@ class UnverifiedReplicasTest {
     private void verify(NodeId... nodes) throws InterruptedException {
         for (NodeId node : nodes) {
             rig.node(node).install(rig.recorded).join();
-            rig.node(node).verify(ALL);
+            rig.node(node).verify(ALL, Duration.ZERO);
         }
     }
 

@@ -25,7 +25,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Describes the cluster for {@code shunt status}. */
@@ -163,9 +166,13 @@ final class StatusReporter {
                 .filter(node -> !roster.reports().containsKey(node))
                 .map(NodeId::number)
                 .toList();
-        String trouble = "No node that is up has a current copy of %d of the shards. ".formatted(lacking.size());
-        return Optional.of(trouble
-                + (absent.isEmpty() ? "Restore from a backup." : "Waiting for one of the nodes " + absent + "."));
+        return Optional.of(MissingShards.explain(lacking, unverified(), absent));
+    }
+
+    private Map<NodeId, Set<ShardId>> unverified() {
+        var byNode = new TreeMap<NodeId, Set<ShardId>>();
+        roster.reports().forEach((node, report) -> report.unverified().ifPresent(shards -> byNode.put(node, shards)));
+        return byNode;
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

@@ -237,6 +237,10 @@ public final class Replica {
         return call(() -> databaseAt(recorded).digest());
     }
 
+    public CompletableFuture<Boolean> isEmpty(CheckpointId recorded) {
+        return call(() -> databaseAt(recorded).isEmpty());
+    }
+
     /** Links the database as it is at a recorded checkpoint into a new folder, without any staged file. */
     public CompletableFuture<Void> exportDatabase(Path target, CheckpointId recorded) {
         return run(() -> databaseAt(recorded).export(target));

@@ -147,6 +147,19 @@ public final class ShardDatabase implements AutoCloseable {
         return HexFormat.of().formatHex(digest.digest());
     }
 
+    public boolean isEmpty() {
+        DiskVersion version = version();
+        try {
+            return manifest.layout().layers().stream().noneMatch(layer -> {
+                try (Cursor entries = version.cursor(layer, KeyRange.ALL)) {
+                    return entries.next();
+                }
+            });
+        } finally {
+            version.release();
+        }
+    }
+
     /** Reads every block, and fails if one is damaged. */
     public void verify() {
         try {
