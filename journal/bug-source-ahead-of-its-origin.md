@@ -20,6 +20,12 @@ A new partition or column was then noted too early, and the checks for new ones 
 Such a reading now has the place of the last record that was inserted. The source takes a transaction number there, so that the server soon writes its log that far.
 The test is in `OriginChangesTest`. It costs up to three times `wal_writer_delay` when a `TRUNCATE`, a partition or a column is seen ahead of the stream.
 
+## The fix halted a source on a busy origin
+A tester of the fix added a partition, or a column, under 200 inserts a second and a standby 50 ms away. The source committed nothing until the writers stopped.
+A reading that waited for the stream was thrown away if a transaction before its place had not been visible to it. On such a server one always is, so each new reading went the same way.
+Now the catalog is read again when the stream has reached the place, and all before it is visible. If nothing differs, the reading is judged where it was.
+`SynchronousOriginTest` keeps one commit waiting at all times. It costs one more reading. A source still waits for as long as its tables' catalog changes again within each such round.
+
 ## What is left
 If `synchronous_standby_names` has `*` or `shunt`, the server may be waiting for the source itself. It then shows the transaction only after the source has confirmed it,
 and the source confirms only what it has committed. To wait would hang the origin's writers for good. To confirm without committing would give up the position, and the copy

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -20,6 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 class SynchronousOriginTest {
     private static final String REPLACE = "TRUNCATE p0; INSERT INTO t VALUES (2, 2)";
+    private static final String STALLED = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    private static final String OTHER = "CREATE TABLE u (id INT PRIMARY KEY);";
 
     private Postgres postgres;
     private FollowedServer server;
@@ -28,12 +31,12 @@ class SynchronousOriginTest {
     @BeforeEach
     void follow() throws IOException, SQLException {
         postgres = Postgres.ofItsOwn();
-        server = new FollowedServer(postgres, "CREATE TABLE t (id INT PRIMARY KEY, v INT);", """
+        server = new FollowedServer(postgres, OTHER + "CREATE TABLE t (id INT PRIMARY KEY, v INT);", OTHER + """
                 CREATE TABLE t (id INT PRIMARY KEY, v INT) PARTITION BY RANGE (id);
                 CREATE TABLE p0 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1);
-                CREATE PUBLICATION shunt FOR TABLE t WITH (publish_via_partition_root);
+                CREATE PUBLICATION shunt FOR TABLE t, u WITH (publish_via_partition_root);
                 SET synchronous_commit = local""");
-        server.follow("t");
+        server.follow("t", "u");
     }
 
     @AfterEach
@@ -66,6 +69,21 @@ class SynchronousOriginTest {
     }
 
     @Test
+    void aNewPartitionIsPassedThoughSomeCommitAlwaysWaits() {
+        stall("absent", "INSERT INTO u VALUES (0)");
+        server.execute("CREATE TABLE p1 PARTITION OF t FOR VALUES FROM (100) TO (200)");
+        var ids = new AtomicInteger();
+        eventually(() -> {
+            String earlier = server.query(STALLED).getFirst();
+            start("INSERT INTO u VALUES (%d)".formatted(ids.incrementAndGet()));
+            eventually(() -> assertThat(server.query(STALLED)).hasSize(2));
+            server.query("SELECT pg_cancel_backend(%s)".formatted(earlier));
+            eventually(() -> assertThat(server.query(STALLED)).hasSize(1));
+            assertThat(server.rows("u")).contains("0");
+        });
+    }
+
+    @Test
     void aServerThatWaitsForTheSourceIsAnswered() {
         begin("*", "INSERT INTO t VALUES (2, 2)");
         eventually(() -> assertThat(commit).isDone());
@@ -84,12 +102,15 @@ class SynchronousOriginTest {
 
     private void stall(String standbys, String sql) {
         begin(standbys, sql);
-        eventually(() -> assertThat(server.query("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
-                .isNotEmpty());
+        eventually(() -> assertThat(server.query(STALLED)).isNotEmpty());
     }
 
     private void begin(String standbys, String sql) {
         waitFor(standbys);
+        start(sql);
+    }
+
+    private void start(String sql) {
         commit = new FutureTask<>(() -> {
             try (Connection connection = server.connect()) {
                 Postgres.execute(connection, "SET synchronous_commit = on; " + sql);

@@ -102,7 +102,12 @@ final class GapWatch {
      * cannot be told before the stream has reached the place that is {@link #awaited}.
      */
     Optional<Position> review(Position position) throws SQLException {
-        waiting = waiting.filter(readings -> !isOutdated || readings.lsn > position.lsn());
+        if (isOutdated && awaited().filter(lsn -> lsn <= position.lsn()).isPresent()) {
+            // On a busy server every reading misses some commit before its place. It holds if that has changed nothing.
+            Map<Origin, Coverage.Reading> now = read(position);
+            waiting = waiting.filter(readings -> readings.tables.equals(now));
+            isOutdated = waiting.isEmpty();
+        }
         if (waiting.isEmpty()) {
             // At the end of the log it looks again: a change that sends nothing may have become visible since.
             if (position.lsn() < checkedUpTo && !isOutdated && written.isEmpty() && layouts.isEmpty()) {
