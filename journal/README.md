@@ -221,6 +221,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [S4, H8: a name that starts with `pg_`, or `current_user`, changed what arrays mean](bug-catalog-dialect.md)
 - [S4: the catalogs' dialect gave NULL, or no row, for what it did not know](bug-nulls-of-the-dialect.md)
 - [S5, S10: a subquery's guard hid a failure on which the answer depended](bug-one-failure-hid-another.md)
+- [S5: a view answered although a key of its order failed](bug-order-hid-a-failure.md)
 - [S5, S6, S7, S10: the fixes had some views of the time refused](bug-views-of-the-time-refused.md)
 - [S5: calls that were said never to fail gave NULL](bug-calls-that-were-taken-to-be-safe.md)
 - [S5: one text that was too long stopped other views](bug-long-text-in-shared-groups.md)

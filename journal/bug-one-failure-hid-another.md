@@ -34,7 +34,7 @@ That holds for queries too, and for an aggregate, whose key had always failed so
 
 We drew 840 such views, and ran each on four sets of rows, three with a bad one. PostgreSQL ran them under four sets of `enable_*`, and with five values in place of the bad one.
 In 429 runs the view had failed where PostgreSQL always answers. Now 88 do, and none answers where its result depends on the failure.
-One of the 88 is new. A scalar subquery that can fail now comes first, as in PostgreSQL, and there met a row that only a correlation two queries further out drops.
+One of the 88 is new. A scalar subquery that can fail now comes first, as in PostgreSQL, and there met a row that only a correlation two queries further out drops; see [below](#a-correlation-further-out).
 
 **Wrong guess.** We first moved joins on keys that can fail too. Those then failed on rows which the subquery drops, in 27 runs that had answered.
 
@@ -45,6 +45,18 @@ One of the 88 is new. A scalar subquery that can fail now comes first, as in Pos
 **Still open**, with `aJoinOnAFormulaGuardsTheKeyOfALateralSubquery`: a join, `EXISTS` or `IN` that can fail itself stays behind the subquery, as in that wrong guess. So does a table that no equality
 ties to the left side, which would make a product, and a subquery of the `WHERE` that uses the time. Nothing is moved past a function in `FROM`, a grouping or a set operation.
 
+### A correlation further out
+**How it showed.** Among the drawn views above. In `(SELECT sum(n) FROM (SELECT ... FROM e, LATERAL (...) s WHERE (SELECT sum(ref::int) ...) > 1) q WHERE q.k = u.k)`,
+the innermost subquery is asked by all rows of `e`, as the correlation outside `q` does not reach its guard. That is so without the `LATERAL` too. With it, the join used to drop some of those rows first.
+
+**Tried, and taken out.**
+- To leave such a subquery behind the `LATERAL` one again, in any query that is itself a subquery. Of 800 runs of 200 views of this form, that mended 3, and 94 others began to fail
+  where PostgreSQL always answers. Against `1c158207`, the present order mends 82 such runs and breaks those 3. So it stays.
+- To let `AskedRows` follow the correlation through the join with the further subquery. That helps only if both are on one column, and did not mend this case.
+  It would take to narrow every second reading of the rows, and nothing tells those from another use of the same `WITH` query, whose rows must stay.
+
+**Still open**, with `aCorrelationOnAnotherColumnGuardsANestedSubquery`.
+
 ## Where the two still differ
 35 of the views answer where PostgreSQL always fails, and give what it does with any value in place of the failing one. SQL leaves the first two kinds open, and PostgreSQL
 does not keep to one outcome either.
@@ -53,10 +65,8 @@ does not keep to one outcome either.
 |---|---|---|
 | A later operand decides: `s::int > 1 AND (SELECT count(*) ...) > 2` | Answers | Fails. With the operands exchanged it gives our rows |
 | A join, `LATERAL` or subquery drops the row before a condition that can fail | Answers | Fails. With the join behind `OFFSET 0` it gives our rows |
-| A view's `ORDER BY` has no `LIMIT`, or the key is of the time alone | Answers | Fails |
+| An `ORDER BY` decides no row | Now fails, [but for some](bug-order-hid-a-failure.md#what-is-left) | Fails |
 | `EXISTS (... x.k = o.k AND x.s::int > 1)`, where no outer row has the bad row's key | Fails | Fails in 31 of 42 runs. It always answers only if there is no outer row at all |
-
-Such a key of an order cannot change which rows a view has. To check one of the time would make a store below the view follow each second, and so have it refused.
 
 ## Plans of earlier builds stay
 **How it showed.** A check of the known issues found it. A folder of `1c158207` was opened by this release. With a bad row, one view still answered where its query fails, and two failed where theirs answer. Without one, all were right.

@@ -53,6 +53,10 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     private static final String BY_BAD_KEY =
             "LATERAL (SELECT code::int AS n FROM orders WHERE id = e.ref::int ORDER BY 1 LIMIT 1) s";
 
+    /** The subquery of its WHERE comes first, and fails for the customer whom the LATERAL one would drop. */
+    private static final String BEFORE_A_LATERAL =
+            "(SELECT id, city, n FROM customers c, LATERAL (SELECT code::int AS n FROM orders WHERE id = c.id + 6 ORDER BY 1 LIMIT 1) s WHERE (SELECT sum(ref::int) FROM events WHERE id = c.id) > 0) q";
+
     static final List<String> ANSWERING = List.of(
             "SELECT * FROM (SELECT kind, max(n) FROM events e, " + BY_BAD_KEY + " GROUP BY kind) q WHERE kind = 'cart'",
             "SELECT * FROM (SELECT kind, n FROM events e LEFT JOIN " + BY_BAD_KEY
@@ -381,38 +385,134 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: an inequality does not keep a subquery's rows from asking for a further subquery",
-            withExceptions = SqlException.class)
     void anInequalityGuardsANestedSubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: after a comma, all rows of a table ask for a LATERAL subquery that is no aggregate",
-            withExceptions = SqlException.class)
     void aCommaJoinGuardsALateralSubqueryWithALimit() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: tables that only an inequality joins ask for a subquery as soon as each has a row",
-            withExceptions = SqlException.class)
     void aJoinByAnInequalityGuardsASubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing("SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S5: a key of an order that decides nothing is not computed, so its failure is not seen",
-            withExceptions = AssertionError.class)
     void anOrderByTheTimeAloneCanFail() throws SQLException {
         aFailureIsNotTakenForNull(
                 "SELECT id FROM events ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1");
+    }
+
+    /** Each answers at first, and fails once an order has this id and the second customer. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o",
+                "SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id",
+                "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer",
+                "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer AND p.code::int = o.customer) FROM orders o",
+                "SELECT e.id FROM events e JOIN orders o ON o.customer = e.id ORDER BY ref::int"
+            })
+    void aGuardLetsThroughTheRowThatIsUsed(String query) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThat(rig.read("v")).isEqualTo(Postgres.query(postgres, query));
+
+            rig.mirror("INSERT INTO orders VALUES (0, 2, '2')");
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
+
+            rig.mirror("UPDATE events SET ref = '7'");
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "S10: a correlation outside a query in FROM guards its subqueries only by the columns that they read",
+            withExceptions = SqlException.class)
+    void aCorrelationOnAnotherColumnGuardsANestedSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT (SELECT sum(n) FROM " + BEFORE_A_LATERAL
+                + " WHERE q.city = t.name) FROM cities t WHERE region = 'BE'");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: an inequality does not guard a further subquery from a query that is itself nested",
+            withExceptions = SqlException.class)
+    void anInequalityGuardsASubqueryThreeLevelsDown() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT (SELECT sum((SELECT sum(c.id + " + BAD_SUM
+                + ") FROM customers c WHERE c.id > o.id)) FROM orders o WHERE o.customer = t.id) FROM cities t");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: after a comma, a join that can fail does not guard a LATERAL subquery that is no aggregate",
+            withExceptions = SqlException.class)
+    void aCommaJoinOnAFormulaGuardsALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing(
+                "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.id - 6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events ORDER BY ref::int",
+                "SELECT kind FROM events GROUP BY kind, ref ORDER BY kind, 10 / (count(*) - 1)",
+                "SELECT id FROM events e ORDER BY (SELECT region FROM cities WHERE id >= e.id)",
+                "SELECT id FROM (SELECT id, kind FROM events ORDER BY ref::int) q WHERE kind <> 'cart'",
+                "SELECT id FROM events WHERE opened < now() ORDER BY ref::int",
+                "SELECT id FROM events ORDER BY ref::int + extract(epoch FROM now())"
+            })
+    void anOrderWithoutALimitCanFail(String query) throws SQLException {
+        aFailureIsNotTakenForNull(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events WHERE kind = 'cart' ORDER BY ref::int",
+                "SELECT id FROM (SELECT id, kind FROM events ORDER BY ref::int) q WHERE kind = 'cart'",
+                "SELECT id FROM events WHERE opened > now() ORDER BY ref::int",
+                "SELECT id FROM events WHERE now() - opened < id * INTERVAL '1 hour' ORDER BY ref::int",
+                "SELECT id FROM nothing ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1",
+                "SELECT id FROM events ORDER BY now() - INTERVAL '1 day', id LIMIT 1",
+                "SELECT id FROM events WHERE now() - opened > id * INTERVAL '1 hour' ORDER BY now() - INTERVAL '1 day'"
+            })
+    void anOrderFailsForNoOtherRowsAndHasNoViewRefused(String query) throws SQLException {
+        rowsThatAreLeftOutFailNothing(query);
+    }
+
+    @Test
+    void anOrderOverAnotherViewOfTheTimeHasNoViewRefused() throws SQLException {
+        String views = "SELECT id, ref FROM events WHERE now() - opened < id * INTERVAL '1 hour';"
+                + "CREATE MATERIALIZED VIEW below AS SELECT id FROM v ORDER BY ref::int";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(views))) {
+            assertThat(rig.read("below")).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: a subquery's order that nothing follows is not computed, so its failure is not seen",
+            withExceptions = AssertionError.class)
+    void aSubquerysOrderThatNothingFollowsCanFail() throws SQLException {
+        aFailureIsNotTakenForNull("SELECT count(*) FROM (SELECT id FROM events ORDER BY ref::int) q");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: no store follows the rows that a formula of the time picks, so their order is not checked",
+            withExceptions = AssertionError.class)
+    void anOrderBehindAFormulaOfTheTimeCanFail() throws SQLException {
+        aFailureIsNotTakenForNull(
+                "SELECT id FROM events WHERE now() - opened > id * INTERVAL '1 hour' ORDER BY ref::int");
     }
 
     @Test
@@ -422,9 +522,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: an inequality does not guard one table of a subquery where another has the equality",
-            withExceptions = SqlException.class)
     void anInequalityGuardsATableBesideOneWithAKey() throws SQLException {
         rowsThatAreLeftOutFailNothing(
                 "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer AND p.code::int = o.customer) FROM orders o");

@@ -48,7 +48,8 @@ final class DefinitionBinder {
         requireDistinct(query.names().stream()
                 .map(name -> new Name(query.offset(), name))
                 .toList());
-        return new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql());
+        return new ViewDefinition(
+                view.name().text(), query.fields(), query.relation(), view.sql(), OrderChecks.of(query));
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

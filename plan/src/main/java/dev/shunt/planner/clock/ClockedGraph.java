@@ -28,6 +28,8 @@ public final class ClockedGraph {
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
     private final Set<String> joinedEachSecond = new HashSet<>();
+    private final Set<String> joinedChecks = new HashSet<>();
+    private final Set<String> unchecked = new HashSet<>();
     private final Concessions concessions;
     private boolean followsOrders;
 
@@ -50,6 +52,7 @@ public final class ClockedGraph {
                         .toList(),
                 written.views().stream()
                         .map(concessions::appliedTo)
+                        .map(this::withAdaptedChecks)
                         .map(this::planned)
                         .toList(),
                 written.renamings());
@@ -83,6 +86,9 @@ public final class ClockedGraph {
      * @param storing the views that need those stores
      */
     public boolean adapt(Set<String> readers, List<String> storing) {
+        if (adaptChecks(storing)) {
+            return true;
+        }
         if (followsOrders) {
             return joined.addAll(readers) || joinedEachSecond.addAll(readers);
         }
@@ -97,6 +103,25 @@ public final class ClockedGraph {
     public boolean restoreOrders() {
         followsOrders = true;
         return concessions.restoreOrders();
+    }
+
+    /** They join the clock, and then go. That comes before all else, so that no view changes, or is refused, for its checks. */
+    private boolean adaptChecks(List<String> storing) {
+        List<String> checked = written.views().stream()
+                .filter(view -> !view.checks().isEmpty() && storing.contains(view.name()))
+                .map(ViewDefinition::name)
+                .toList();
+        return joinedChecks.addAll(checked) || unchecked.addAll(checked);
+    }
+
+    private ViewDefinition withAdaptedChecks(ViewDefinition view) {
+        if (!joinedChecks.contains(view.name())) {
+            return view;
+        }
+        List<Relation> checks = unchecked.contains(view.name()) || !ClockTables.isNeededBy(view.query())
+                ? List.of()
+                : view.checks().stream().map(new ClockJoins(false)::rewrite).toList();
+        return new ViewDefinition(view.name(), view.fields(), view.query(), view.sql(), checks);
     }
 
     /** Only the first of them gives way, as the others may just be reading it. */
@@ -120,6 +145,6 @@ public final class ClockedGraph {
     }
 
     private static ViewDefinition with(ViewDefinition view, Relation query) {
-        return new ViewDefinition(view.name(), view.fields(), query, view.sql());
+        return new ViewDefinition(view.name(), view.fields(), query, view.sql(), view.checks());
     }
 }

@@ -43,6 +43,7 @@ final class ViewNormalizer {
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
+    private final FinalJoins finalJoins = new FinalJoins();
 
     ViewNormalizer(
             ViewDefinition view,
@@ -58,14 +59,31 @@ final class ViewNormalizer {
     }
 
     NormalView normalize() {
-        NormalRelation block =
-                evaluated(guardsFailures ? new EarlyFilters(readable).applyTo(view.query()) : view.query());
+        NormalRelation block = evaluated(withGuards(view.query()));
+        view.checks().forEach(this::watch);
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
             inputs.add(ClockTables.LATEST);
         }
         return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
+    }
+
+    private Relation withGuards(Relation query) {
+        Relation guarded = guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
+        finalJoins.addThoseOf(guarded);
+        return guarded;
+    }
+
+    /** It reads much of the view's query again, whose hazards are known. */
+    private void watch(Relation check) {
+        int before = hazards.size();
+        evaluated(withGuards(check));
+        for (Hazard hazard : takeHazardsFrom(before)) {
+            if (hazards.stream().map(Hazard::checkId).noneMatch(hazard.checkId()::equals)) {
+                hazards.add(hazard);
+            }
+        }
     }
 
     private Draft draft(Relation relation) {
@@ -167,8 +185,9 @@ final class ViewNormalizer {
             NormalRelation asking = PendingConditions.apply(left, this::note);
             // A row whose own condition fails asks too. Else the aggregate's wrong value could drop it, and hide both.
             var demands = new ArrayList<NormalRelation>();
-            demands.add(ifAny(asking.where(Terms.from(join.condition(), asking.columns()))));
-            takeHazardsFrom(before).forEach(hazard -> demands.add(ifAny(failing(hazard))));
+            boolean isFinal = finalJoins.contains(join);
+            demands.add(ifAny(asking.where(Terms.from(join.condition(), asking.columns())), isFinal));
+            takeHazardsFrom(before).forEach(hazard -> demands.add(ifAny(failing(hazard), isFinal)));
             demands.forEach(demand -> waiting.forEach(hazard -> hazards.add(given(demand, hazard))));
         }
         if (join.condition().equals(Expression.TRUE)) {
@@ -190,10 +209,10 @@ final class ViewNormalizer {
     }
 
     /** One row, or else none and then the relation has none. What only a later condition joins is not counted as a product. */
-    private NormalRelation ifAny(NormalRelation relation) {
+    private NormalRelation ifAny(NormalRelation relation, boolean isFinal) {
         var count = new Aggregation.Call(AggregateCall.Kind.COUNT, Terms.ONE, false, Type.BIGINT);
         var all = new NormalRelation(Rows.UNIT, List.of());
-        for (Rows part : PendingConditions.joinedParts(relation)) {
+        for (Rows part : PendingConditions.joinedParts(relation, isFinal)) {
             NormalRelation total = sharedGroups.aggregate(view.name(), part, List.of(), List.of(count));
             Term some = Terms.test(Function.GREATER, total.columns().getFirst(), Terms.ZERO);
             all = Joins.product(all, total.where(some).with(List.of()));

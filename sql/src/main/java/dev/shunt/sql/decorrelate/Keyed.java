@@ -1,5 +1,6 @@
 package dev.shunt.sql.decorrelate;
 
+import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -40,6 +41,23 @@ record Keyed(List<Key> keys, List<Expression> guards) {
                 .filter(correlation::isUsedBy)
                 .flatMap(condition -> of(List.of(condition), correlation).stream())
                 .anyMatch(keyed -> !keyed.keys().isEmpty());
+    }
+
+    /** If so the subquery is no product with the outer rows. */
+    static boolean findsRowsByKey(Relation query, Correlation correlation) {
+        return Relations.operators(query).stream().anyMatch(operator -> givesKey(operator, correlation));
+    }
+
+    /** By an equality, or by making rows of the outer values with which tables can be joined. */
+    private static boolean givesKey(Relation operator, Correlation correlation) {
+        return switch (operator) {
+            case Relation.Filter _, Relation.Join _ ->
+                operator.expressions().stream().anyMatch(each -> hasKey(Expressions.conjuncts(each), correlation));
+            case Relation.Expand expand -> correlation.isUsedBy(expand.count());
+            case Relation other ->
+                correlation.isUsedBy(other)
+                        && Relations.operators(other).stream().noneMatch(Relation.Scan.class::isInstance);
+        };
     }
 
     private static Optional<Key> key(Expression condition, int innerSide, Correlation correlation) {

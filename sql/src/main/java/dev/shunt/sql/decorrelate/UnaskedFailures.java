@@ -30,9 +30,10 @@ final class UnaskedFailures {
     /**
      * @param ties conditions that a row must pass to count: on the outer row, or else such as cannot fail
      * @param risks formulas that can fail on it
+     * @param keys the formulas by which it is joined with other tables
      */
-    private record Above(List<Expression> ties, List<Expression> risks) {
-        static final Above NOTHING = new Above(List.of(), List.of());
+    private record Above(List<Expression> ties, List<Expression> risks, List<Expression> keys) {
+        static final Above NOTHING = new Above(List.of(), List.of(), List.of());
 
         /** What reads only these columns, restated for the input that has them. */
         Above on(IntPredicate columns, UnaryOperator<Expression> restate) {
@@ -45,6 +46,10 @@ final class UnaskedFailures {
                             .flatMap(risk -> failingParts(risk, columns))
                             .map(restate)
                             .distinct()
+                            .toList(),
+                    keys.stream()
+                            .filter(key -> readsOnly(key, columns))
+                            .map(restate)
                             .toList());
         }
     }
@@ -56,7 +61,7 @@ final class UnaskedFailures {
 
     private UnaskedFailures(Relation query, Correlation correlation) {
         this.correlation = correlation;
-        findsRowsByKey = Relations.operators(query).stream().anyMatch(this::givesKey);
+        findsRowsByKey = Keyed.findsRowsByKey(query, correlation);
     }
 
     /** The same subquery, for the correlation's outer rows. An enclosing subquery could lift the change only through a product. */
@@ -64,19 +69,6 @@ final class UnaskedFailures {
         return Relations.parameters(correlation.domain()).stream().anyMatch(UnaskedFailures::isOuter)
                 ? query
                 : new UnaskedFailures(query, correlation).narrowed(query, Above.NOTHING);
-    }
-
-    /** By an equality, or by making rows of the outer values with which tables can be joined. */
-    private boolean givesKey(Relation operator) {
-        return switch (operator) {
-            case Relation.Filter _, Relation.Join _ ->
-                operator.expressions().stream()
-                        .anyMatch(each -> Keyed.hasKey(Expressions.conjuncts(each), correlation));
-            case Relation.Expand expand -> correlation.isUsedBy(expand.count());
-            case Relation other ->
-                correlation.isUsedBy(other)
-                        && Relations.operators(other).stream().noneMatch(Relation.Scan.class::isInstance);
-        };
     }
 
     private Relation narrowed(Relation relation, Above above) {
@@ -116,9 +108,15 @@ final class UnaskedFailures {
     }
 
     private Relation narrowed(Relation.Scan table, Above above) {
+        // No other key keeps a row from these, so in a view that answers there are few on which they fail.
+        boolean joinsByRisks = !above.keys.isEmpty()
+                && above.keys.stream().allMatch(Facts::canFail)
+                && above.keys.containsAll(above.risks);
         List<Expression> ties = above.ties.stream()
                 .filter(correlation::isUsedBy)
-                .filter(tie -> !findsRowsByKey || Expressions.columns(tie).isEmpty())
+                .filter(tie -> !findsRowsByKey
+                        || joinsByRisks
+                        || Expressions.columns(tie).isEmpty())
                 .toList();
         if (ties.isEmpty() || above.risks.isEmpty() || Keyed.hasKey(above.ties, correlation)) {
             return table;
@@ -141,11 +139,18 @@ final class UnaskedFailures {
                 .filter(each -> (correlation.isUsedBy(each) || !Facts.canFail(each)) && !Clock.isIn(each))
                 .filter(each -> Relations.leaves(each).allMatch(leaf -> !isOuter(leaf) || correlation.isUsedBy(leaf)))
                 .toList();
-        return new Above(concatenate(above.ties, ties), concatenate(above.risks, List.of(condition)));
+        List<Expression> keys = Expressions.conjuncts(condition).stream()
+                .filter(Relations::equatesColumns)
+                .flatMap(equality -> ((Call) equality).arguments().stream())
+                .toList();
+        return new Above(
+                concatenate(above.ties, ties),
+                concatenate(above.risks, List.of(condition)),
+                concatenate(above.keys, keys));
     }
 
     private static Above onFirst(Relation input, Above above, Expression risk) {
-        return new Above(above.ties, concatenate(above.risks, List.of(risk)))
+        return new Above(above.ties, concatenate(above.risks, List.of(risk)), above.keys)
                 .on(column -> column < width(input), UnaryOperator.identity());
     }
 

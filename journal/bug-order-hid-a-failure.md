@@ -1,0 +1,23 @@
+# S5: a view answered although a key of its order failed
+
+**How it showed.** `SELECT id FROM events ORDER BY ref::int` answered as a view, where PostgreSQL fails on a `ref` that is no number. So did one with a `LIMIT` and a failing key of the time alone.
+The [drawn views](bug-one-failure-hid-another.md#where-the-two-still-differ) that tested the guards of subqueries found it.
+
+**Cause.** A view's rows have no order, so the binder dropped one that limits nothing. The planner takes a key of the time alone for a constant.
+
+**Fix.** `OrderChecks` puts such keys in the view's definition, beside its query, and the planner watches them like a column. The query is as it was, and so are the stores of its rows.
+A key of the time alone is computed from the clock's one row, while the view has any. If a check would make a store need the time, it joins the clock. If that is not enough it is given up,
+before the view gives up anything else. So no view is refused for it.
+
+Of 452 runs of 113 drawn views, 110 had answered where PostgreSQL always fails. Now 22 do. None began to fail where it answers, and no further view is refused.
+
+**Tests.** In `FailingRowsTest`: `anOrderWithoutALimitCanFail`, `anOrderByTheTimeAloneCanFail`, `anOrderFailsForNoOtherRowsAndHasNoViewRefused` and `anOrderOverAnotherViewOfTheTimeHasNoViewRefused`.
+
+**Cost.** A check for such a key, if it can fail and is no column of the view. A graph in which one needs the time is planned once or twice more.
+An upgrade adds the check, and a view that has a bad row then fails until that is mended.
+
+## What is left
+- **A subquery's order** counts only if the view just filters and projects its rows, and then only for those that it keeps (`aSubquerysOrderThatNothingFollowsCanFail`).
+  Which others PostgreSQL sorts depends on the conditions that it moves into the subquery. To check all would fail views that are right.
+- **The time.** The rows that a formula of the time picks are not checked, as a store would have to look at all of them each second (`anOrderBehindAFormulaOfTheTimeCanFail`).
+  Nor are those of a view that joins the clock for its own rows, or that only reads another's condition on the time. A key that is the view's only use of the time is not computed either.
