@@ -55,7 +55,7 @@ final class Caller implements Connection.Listener {
         if (peer.isEmpty()) {
             greet(connection, message);
         } else if (message.kind() == Message.Kind.HELLO) {
-            theirs = Greeting.read(message.body());
+            theirs = Greeting.read(message);
             founding.heard(peer.get(), theirs.founding());
             announceIfAdmitted();
         } else if (!Greeting.of(founding).admits(theirs)) {

@@ -223,7 +223,7 @@ final class Link implements Connection.Listener {
     @Override
     public void received(Connection from, Message message) {
         switch (message.kind()) {
-            case HELLO -> greeted(Greeting.read(message.body()));
+            case HELLO -> greeted(Greeting.read(message));
             case REFUSAL -> refused(new String(message.body(), UTF_8));
             case REPLY, FAILURE -> {
                 CompletableFuture<Message> reply = awaitingReply.remove(message.call());

@@ -6,7 +6,7 @@ import dev.shunt.codec.Codec;
  * What crosses a connection.
  *
  * @param lane the endpoint's number; messages of one lane keep their order
- * @param call pairs a reply with its request
+ * @param call pairs a reply with its request; a {@link Greeting} has its own use for it
  */
 record Message(Kind kind, int lane, long call, byte[] body) {
     static final int MAX_BODY_BYTES = 65 << 20;

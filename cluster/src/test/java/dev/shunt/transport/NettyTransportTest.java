@@ -12,6 +12,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +83,15 @@ class NettyTransportTest {
         assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
         learned.set(Optional.of("one"));
         eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+    }
+
+    /** It parses the whole body as a founding. */
+    @Test
+    void theGraphIsNotWhereAnEarlierReleaseLooks() {
+        Message greeting = Greeting.of(unnamed(() -> Optional.of("one"))).toMessage();
+
+        assertThat(Founding.parse(new String(greeting.body(), StandardCharsets.UTF_8)))
+                .isEqualTo(Founding.UNNAMED);
     }
 
     private static FoundingSource unnamed(Supplier<Optional<String>> graph) {
