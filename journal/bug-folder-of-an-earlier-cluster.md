@@ -48,7 +48,11 @@ It counts only once the log has a swap, which shows that it was committed. A nod
 
 **Tests.** The second case of `FoundedAgainIT.aNodeWithTheFolder…`, and `NettyTransportTest.soDoNodesWithoutAName…`.
 
-**Cost.** Until it is named, a node reads its snapshot or the start of its log once more as it starts. The earlier release ignores the longer greeting.
+**Cost.** Until it is named, a node reads its snapshot or the start of its log once more as it starts.
+
+**What the fix broke.** The id was a second line of the greeting. `40f579d` ignores that, but `1c158207` parses all of it as a founding, and hung up. A tester of these fixes found that a
+cluster without a name could not be upgraded from it node by node: the first stayed `down`, and the second took the cluster down. The greeting now has a 64-bit hash of the id in its
+call number, which both releases ignore. Test: `NettyTransportTest.theGraphIsNotWhereAnEarlierReleaseLooks`.
 
 ## The folder of a node that never voted
 **How it showed.** The review of that fix found that such a folder has no log, and so no id. `40f579d` founded a cluster of four twice, and wrote 40 rows in each. With node 3's folder
@@ -83,7 +87,7 @@ The third had the only current replica, and set it aside. The cluster never serv
 
 **Tests.** `UnverifiedReplicasTest.aLastCopyIsUsedIf…` and the three after it, and `MissingShardsTest`. The tester's case now serves by itself, with all rows.
 
-**Cost.** One endpoint, and a field that only a coordinator of this release is sent. Such a start takes 10 s more, and the time to read that node's shards on all their holders.
+**Cost.** One endpoint, and a field that a coordinator is sent only once it has answered a request for a digest, as `1c158207` could not read it. Such a start takes 10 s more, and the time to read that node's shards on all their holders.
 A last copy with no such evidence still waits for another holder, or for a person.
 
 ## What is left

@@ -123,8 +123,8 @@ public interface ToWorker {
      * @param staleOrders how many orders of deposed coordinators this process has refused
      * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
      * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
-     * @param unverified the shards that would be held, if the folder were known to be this cluster's. A coordinator that has asked for
-     *     {@link #SEMANTICS} can read it at any level.
+     * @param unverified the shards that would be held, if the folder were known to be this cluster's. It is sent at any level, but only
+     *     to a coordinator that can read it.
      */
     record Report(
             long incarnation,

@@ -12,16 +12,25 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** One question to all other nodes. Its methods wait for the answers. A node that is down holds nothing. */
 final class DigestPoll {
     private static final long PATIENCE_SECONDS = 5;
 
+    private static final Answer SILENCE = new Answer(false, Optional.empty());
+
     private final Question question;
     /** Empty for a node that is up but does not know the question. */
     private final Map<NodeId, CompletableFuture<Optional<Answer>>> answers = new TreeMap<>();
 
-    DigestPoll(Transport transport, Endpoint<Question, Answer> endpoint, Question question, List<NodeId> nodes) {
+    /** {@code onOutcome} hears of each node at once whether it has answered. */
+    DigestPoll(
+            Transport transport,
+            Endpoint<Question, Answer> endpoint,
+            Question question,
+            List<NodeId> nodes,
+            BiConsumer<NodeId, Boolean> onOutcome) {
         this.question = question;
         nodes.stream()
                 .filter(node -> !node.equals(transport.self()))
@@ -30,9 +39,10 @@ final class DigestPoll {
                         transport
                                 .call(node, endpoint, question)
                                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                                .whenComplete((_, failure) -> onOutcome.accept(node, failure == null))
                                 .thenApply(Optional::of)
-                                .exceptionally(failure -> Optional.of(new Answer(false, Optional.empty()))
-                                        .filter(_ -> !TransportException.isNotServed(failure)))));
+                                .exceptionally(failure ->
+                                        Optional.of(SILENCE).filter(_ -> !TransportException.isNotServed(failure)))));
     }
 
     Question question() {

@@ -227,8 +227,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public Set<ShardId> unverified(CheckpointId checkpoint) {
-        return unverified.holding(checkpoint);
+    public Set<ShardId> unverified(CheckpointId checkpoint, NodeId coordinator) {
+        return unverified.toldTo(coordinator, checkpoint);
     }
 
     @Override

@@ -59,6 +59,9 @@ final class UnverifiedReplicas {
     private final Map<Question, String> takenBack = new ConcurrentHashMap<>();
     private final Map<Question, CompletableFuture<String>> digestsInUse = new ConcurrentHashMap<>();
     private final Set<String> warnings = new HashSet<>();
+    /** Whether each has answered the last question, and so runs this release. */
+    private final Map<NodeId, Boolean> answered = new ConcurrentHashMap<>();
+
     private long lastCopySinceNanos;
     private boolean hasLastCopy;
     /** While one may be a last copy, the others are the evidence for or against it. */
@@ -99,7 +102,12 @@ final class UnverifiedReplicas {
         return replicas.keySet();
     }
 
-    Set<ShardId> holding(CheckpointId checkpoint) {
+    /** An earlier release could not read a report that lists them. */
+    Set<ShardId> toldTo(NodeId node, CheckpointId checkpoint) {
+        return node.equals(transport.self()) || answered.getOrDefault(node, false) ? holding(checkpoint) : Set.of();
+    }
+
+    private Set<ShardId> holding(CheckpointId checkpoint) {
         var shards = new TreeSet<ShardId>();
         replicas.forEach((shard, replica) -> {
             if (replica.holds(checkpoint)) {
@@ -121,8 +129,12 @@ final class UnverifiedReplicas {
         var polls = new TreeMap<ShardId, DigestPoll>();
         for (ShardId shard : holding(recorded)) {
             if (!inUse.apply(shard).holds(recorded)) {
-                polls.put(shard, new DigestPoll(transport, DIGEST, new Question(shard, recorded), nodes));
+                polls.put(
+                        shard, new DigestPoll(transport, DIGEST, new Question(shard, recorded), nodes, answered::put));
             }
+        }
+        if (polls.isEmpty()) {
+            answered.clear();
         }
         for (DigestPoll poll : polls.values()) {
             attempt(poll.question().shard(), () -> compare(poll));
@@ -183,7 +195,8 @@ final class UnverifiedReplicas {
     /** Whether each replica here is the same as all others of its shard. One of them must not be empty, as any cluster's may be. */
     private boolean othersVouch(CheckpointId recorded, List<NodeId> nodes) throws InterruptedException {
         List<DigestPoll> polls = holding(recorded).stream()
-                .map(shard -> new DigestPoll(transport, ANY_DIGEST, new Question(shard, recorded), nodes))
+                .map(shard ->
+                        new DigestPoll(transport, ANY_DIGEST, new Question(shard, recorded), nodes, answered::put))
                 .toList();
         if (polls.stream().anyMatch(poll -> poll.awaitsADigest() || !poll.isUnderstood())) {
             return false;

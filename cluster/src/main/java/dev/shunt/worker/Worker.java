@@ -166,8 +166,8 @@ public final class Worker {
                 slowIn,
                 Optional.of(trail.deaths()).filter(deaths -> !deaths.isEmpty()),
                 Optional.of(trail.interruptedIn()).filter(stores -> !stores.isEmpty()),
-                Optional.<SortedSet<ShardId>>of(new TreeSet<>(replicas.unverified(upkeep.recorded())))
-                        .filter(shards -> !shards.isEmpty() && termThatCompares == term));
+                Optional.<SortedSet<ShardId>>of(new TreeSet<>(replicas.unverified(upkeep.recorded(), coordinator)))
+                        .filter(shards -> !shards.isEmpty()));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

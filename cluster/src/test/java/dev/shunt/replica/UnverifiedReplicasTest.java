@@ -139,7 +139,7 @@ class UnverifiedReplicasTest {
         }
         rig.node(C).discard(SECOND).join();
         assertThat(holds(C)).isFalse();
-        assertThat(rig.node(C).unverified(rig.recorded)).containsExactly(SHARD, SECOND);
+        assertThat(rig.node(C).unverified(rig.recorded, A)).containsExactly(SHARD, SECOND);
 
         while (!holds(C)) {
             verifyForLong(C);
@@ -191,6 +191,7 @@ class UnverifiedReplicasTest {
         verifyForLong(C);
 
         assertThat(holds(C)).isFalse();
+        assertThat(rig.node(C).unverified(rig.recorded, B)).isEmpty();
     }
 
     @Test
