@@ -27,7 +27,16 @@ columns at once, and a new shared column beside one that is dropped.
 A partition that is followed by itself and published through its parent is copied when any table leaves any publication of its database, and a table with
 a row filter when any schema does. Both are copied when such a count is reset, as by a crash.
 
+## Three more, found by a tester of this fix
+| At the origin, between two looks | Fix |
+|---|---|
+| With `publish_via_partition_root`, a named partition's ancestor was published with a row filter that let nothing through | The count of rows deleted from publications is compared for every partition of such a publication |
+| A table with a row filter was moved into a published schema, written, and moved back | The transaction that last moved it is part of that count |
+| An old column had a new shared column's name for a while | Rows that have a new column must have all the old ones too |
+
+`OriginChangesTest` has each. **Cost.** Such a partition is copied when any table leaves any publication. So is a table that gains a shared column beside one that is not sent, such as a generated one.
+
 ## What is left
 A row filter that is given or lifted by a second entry in the publication, and taken back between two looks, leaves nothing in the catalog, and the stream has
 no word of the rows that it left out. The statistics are the only trace. They come some seconds late, and the table is wrong until then. With `track_counts` off, or
-if the server crashes before it has a count other than 0, they never come. `OriginChangesTest` shows that. To name each followed table in the publication, without a filter, avoids it.
+if the server crashes before it has a count other than 0, they never come. `OriginChangesTest` shows that. To name each followed table in the publication, without a filter, avoids it, unless it is a partition and the publication has `publish_via_partition_root`.

@@ -136,6 +136,7 @@ class OriginChangesTest {
     @CsvSource(delimiter = '|', textBlock = """
             r                | TABLE t WHERE (id < 0)  | TABLE t                 | 3 | 3
             t WHERE (id < 5) | TABLES IN SCHEMA public | TABLES IN SCHEMA public | 7 | 2
+            t WITH (publish_via_partition_root) | TABLE r WHERE (id < 0) | TABLE r | 3 | 3
             """)
     void aRowFilterThatWasAnotherForAWhileHasTheTableCopiedAgain(
             String published, String added, String dropped, int id, int rows) throws SQLException {
@@ -165,6 +166,18 @@ class OriginChangesTest {
                     ALTER PUBLICATION shunt DROP TABLE t""");
             server.catchUp();
             assertThat(server.rows("t")).hasSize(3);
+        }
+    }
+
+    @Test
+    void aRowFilterThatAnotherSchemaLiftedForAWhileHasTheTableCopiedAgain() throws SQLException {
+        try (var server = new FollowedServer(HERE, Table.PLAIN.sql + """
+                ; CREATE SCHEMA o; CREATE PUBLICATION shunt FOR TABLE t WHERE (id < 5), TABLES IN SCHEMA o""")) {
+            server.follow("t");
+            server.execute(
+                    "ALTER TABLE t SET SCHEMA o; INSERT INTO o.t VALUES (7, 7); ALTER TABLE o.t SET SCHEMA public");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 1", "2 2");
         }
     }
 
@@ -319,7 +332,9 @@ class OriginChangesTest {
                 "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
                 "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO x; ALTER TABLE t ADD v INT",
                 "ALTER TABLE t ADD x INT; UPDATE t SET x = 7; ALTER TABLE t RENAME x TO v; ALTER TABLE t ADD x INT",
-                "ALTER TABLE t DROP o, ADD o INT; UPDATE t SET o = 7; ALTER TABLE t RENAME o TO v"
+                "ALTER TABLE t DROP o, ADD o INT; UPDATE t SET o = 7; ALTER TABLE t RENAME o TO v",
+                "ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
+                "ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO o; ALTER TABLE t ADD v INT"
             })
     void aNewColumnHasNoValuesOfAnotherThatHadItsName(String changes) throws SQLException {
         try (var server = new FollowedServer(HERE, NARROW)) {

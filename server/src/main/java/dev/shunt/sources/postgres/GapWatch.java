@@ -26,6 +26,9 @@ final class GapWatch {
     /** How many times as long as a look has taken the server is then left alone, unless a commit is due. */
     private static final int REST = 3;
 
+    /** How the catalog's name for one begins. */
+    private static final String DROPPED_COLUMN = "........pg.dropped.";
+
     private record Readings(Map<Origin, Coverage.Reading> tables, long lsn) {}
 
     private record Written(long table, long partition, long transaction) {}
@@ -210,16 +213,20 @@ final class GapWatch {
 
     /**
      * False if the stream may have brought a new column under another's name, as when one is dropped and added again. Rows
-     * must have had the first few of the new columns, under the names that these have now.
+     * must have had the first few of the new columns, under the names that these have now, and only beside all the old ones.
      */
     private boolean grewInOrder(Origin origin, Coverage earlier, Coverage later) {
         int known = earlier.columns().values().stream().reduce(0, Math::max);
+        List<String> old = earlier.columns().keySet().stream()
+                .filter(column -> !column.startsWith(DROPPED_COLUMN))
+                .toList();
         return layouts.stream().filter(layout -> layout.table == origin.oid()).allMatch(layout -> {
             List<Integer> added = layout.columns.stream()
                     .map(column -> later.columns().getOrDefault(column, Integer.MAX_VALUE))
                     .filter(number -> number > known)
                     .toList();
-            return added.stream().allMatch(number -> number <= known + added.size());
+            return added.stream().allMatch(number -> number <= known + added.size())
+                    && (added.isEmpty() || layout.columns.containsAll(old));
         });
     }
 

@@ -36,13 +36,18 @@ record OriginCatalog(Connection connection, String publication) {
              WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid IN (TABLE line))""";
 
     /**
-     * Publishing a table's schema lifts its row filter, and naming a partition that is published through an ancestor can give
-     * it one. If that is taken back, only the statistics have a trace: they count the rows deleted from any publication.
+     * Publishing a table's schema lifts its row filter. A partition can get one by being named, or from an ancestor that is. If that
+     * is taken back, only the statistics have a trace: they count the rows deleted from any publication. A visit to a published
+     * schema leaves one in pg_depend.
      */
     private static final String WITHDRAWALS = """
-            coalesce((SELECT CASE WHEN prqual IS NULL THEN 0 ELSE pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass) END
-                    FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
-                CASE WHEN relispartition AND NOT puballtables THEN pg_stat_get_tuples_deleted('pg_publication_rel'::regclass) ELSE 0 END)""";
+            CASE WHEN EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid AND prqual IS NOT NULL)
+                THEN pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass)
+                    + (SELECT coalesce(sum(d.xmin::text::bigint), 0) FROM pg_depend d
+                       WHERE classid = 'pg_class'::regclass AND objid = c.oid AND refclassid = 'pg_namespace'::regclass) ELSE 0 END
+            + CASE WHEN relispartition AND NOT puballtables
+                    AND (pubviaroot OR NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid))
+                THEN pg_stat_get_tuples_deleted('pg_publication_rel'::regclass) ELSE 0 END""";
 
     /** A constraint outlasts REINDEX CONCURRENTLY, which its index does not. */
     private static final String KEY = """
