@@ -28,3 +28,7 @@ So the parts are stored for each row, and no longer for each distinct text. An u
 
 Still open: a text from another view, or from a subquery that leaves the key out (`NodeLimitTest.andIfTheTextIsThatOfAView`). The binder does not know a view's key.
 A hash cannot stand in, as the only one is MD5, whose collisions would give wrong rows.
+
+## What is left
+A tester of the fixes for `LATERAL` found that a later join on `(tenant, id)`, whose `id` comes from the subquery, can be made before it, on the tenant alone. With 300 rows in each table
+the view touches 277,000 entries, and with 4,000 it is set aside. It has no wrong rows. No fix was tried. `JoinsOnKeysTest.norWhereAPartOfTheKeyComesFromALateralSubquery`.

@@ -13,6 +13,10 @@ so that the history and a command that still waits both tell of a cancel. Reques
 
 **A bug of that fix,** which its tester found: "No changes" waited within its turn, which the earlier request needed too, so three applies at once stopped all later ones. It now waits outside.
 
+**Its tester found two more ways,** which earlier builds have too. A later `apply` with a small change overtook the stopped one, which was then planned again as a whole folder, and dropped
+the new table with its rows. Now a request waits for its author's earlier ones, and one that is overtaken keeps the edits of its first plan. And `cancel` missed a request that had `--author`.
+It takes nobody else's without a number, but now waits for that planning, and names the migration.
+
 **Test.** `UnansweredRequestsTest`.
 
-**Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning. On a coordinator of an earlier release `cancel` is as before.
+**Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning, and one author's applies are planned one at a time. On a coordinator of an earlier release `cancel` is as before.

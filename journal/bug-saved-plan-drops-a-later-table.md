@@ -10,8 +10,9 @@
 
 **Fix.** `LaterEdits`: a plan that was saved, or shown and confirmed, is refused if a migration that went live since has created, altered or dropped one of its names.
 Those migrations are counted by versions, as one may have begun before the plan was made. A plan with nothing left to do still gives "No changes".
+The fix's tester found that it missed the former name of a table that the plan renames. The names of the request's edits now count too.
 
-**Tests.** `SecondThoughtsIT.aSavedPlanDropsNoLaterTableWithTheSameText` and `aSavedPlanSeesThatItsTableWasRenamedAndReplaced`.
+**Tests.** `aSavedPlanRenamesNoLaterTableWithTheSameText`, `SecondThoughtsIT.aSavedPlanDropsNoLaterTableWithTheSameText` and `aSavedPlanSeesThatItsTableWasRenamedAndReplaced`.
 
 **Cost.** Some harmless plans must be made again: one that is older than the history's 200 migrations, one whose view was only rebuilt meanwhile,
 and, after a rebuild was rolled back, one that edits what the migration just before it had edited.

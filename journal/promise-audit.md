@@ -765,10 +765,10 @@ The remaining 8 s were not traced. The counts in three views were right afterwar
 ## 2027-01-05: `PromisesIT` failed at 29c7efa4, by two errors of the audit
 - **"1 migrations began" for a refusal.** A change over its budget came during a large `COPY`. It was queued as number 29, and refused at its turn with exit 3, as
   [the page on teams](../docs/teams.md) says. The check took every new number for a migration that had begun. It now lets a refused rebuild have one number for each run of
-  its command, if a `COPY` had been sent that no read had seen, and `history` shows that number as refused. The live version must be the same, and no view may have stopped, as before.
+  its command, if a `COPY` had been sent that reads saw only later, and `history` shows that number as refused. The live version must be the same, and no view may have stopped, as before.
 - **"Not listed as a rebuild".** An `apply` lost its cluster, and exited with 5. When it was run again the migration had ended, so it printed a plan with no tables.
   For such a command alone, the check now reads the plan of that migration from `history`.
 
 `RebuildAndHoldChecksTest` doctors each condition. The seed, timing and workload are unchanged. A reviewer who had not written the change agreed that both
-checks were wrong, and asked for the conditions on the kind of command and on the `COPY`. One gap is left: the check trusts the phase `refused` in `history`, whose work
+checks were wrong, and asked for the conditions on the kind of command and on the `COPY`; a second one, that the `COPY` was committed. One gap is left: the check trusts the phase `refused` in `history`, whose work
 is always empty. A rebuild that began and was then wrongly called refused is found only by a read of a view that it stopped.

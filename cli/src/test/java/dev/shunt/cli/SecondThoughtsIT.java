@@ -130,6 +130,20 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void aSavedPlanRenamesNoLaterTableWithTheSameText() {
+        String staging = KEPT + "CREATE TABLE staging (id INT PRIMARY KEY, v INT);";
+        String renamed = KEPT + "CREATE TABLE ready /* renamed from staging */ (id INT PRIMARY KEY);";
+        apply(staging, LOSSY);
+        PlanRequest rename = request(renamed, LOSSY).with(edits(staging, renamed, List.of()));
+        Optional<Expectation> seen = admin.explain(rename).expectation();
+
+        apply(KEPT, LOSSY);
+        apply(staging, LOSSY);
+
+        assertThat(sendSaved(rename, seen).problem()).isPresent();
+    }
+
+    @Test
     void aSavedPlanStillRunsAfterEditsOfOtherDefinitions() {
         String staging = KEPT + "CREATE TABLE staging (id INT PRIMARY KEY);";
         apply(staging, LOSSY);

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** A command may be stopped while its request is planned, and the next one must not overlook that request. */
 class UnansweredRequestsTest {
+    private static final PlanOptions PLAIN = new PlanOptions(false, false, false, Optional.empty());
+
     private final Rehearsal rehearsal = new Rehearsal(1);
     private final SimulatedCluster cluster = rehearsal.cluster;
     private final long version = cluster.state().journal().live().number();
@@ -47,17 +49,44 @@ class UnansweredRequestsTest {
     /** Of two equal edits, one is overtaken, and then has only to wait for the first request, which is overtaken too. */
     @Test
     void aRequestThatWaitsForAnEarlierOneDoesNotKeepThatFromItsTurn() {
+        slowDownPlanning();
+        CompletableFuture<Optional<MigrationReport>> slow = beginAndStopInPlanning();
+
+        var one = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", PLAIN, "bob");
+        var other = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", PLAIN, "ci");
+
+        rehearsal.await(CompletableFuture.allOf(slow, one, other));
+    }
+
+    @Test
+    void aWholeFolderThatIsOvertakenKeepsWhatWasMadeMeanwhile() {
+        slowDownPlanning();
+        CompletableFuture<Optional<MigrationReport>> slow = beginAndStopInPlanning();
+        rehearsal.await(cluster.operator.offerInAView("extra", "SELECT * FROM orders", PLAIN, "bob"));
+        assertThat(slow).isNotDone();
+
+        rehearsal.await(cluster.operator.follow(rehearsal.await(slow).orElseThrow()));
+
+        assertThat(cluster.state().journal().live().views()).containsKey("extra");
+    }
+
+    /** The later one may take it back, and can be told so only once it is in the journal. */
+    @Test
+    void noRequestOvertakesAnEarlierOneOfItsAuthor() {
+        slowDownPlanning();
+        CompletableFuture<Optional<MigrationReport>> slow = beginAndStopInPlanning();
+
+        rehearsal.await(cluster.operator.offerInAView("extra", "SELECT * FROM orders", PLAIN, "operator"));
+
+        assertThat(rehearsal.await(slow).orElseThrow().id()).isEqualTo(next);
+    }
+
+    /** Readers stop too, as they do not know the views that are added. */
+    private void slowDownPlanning() {
         cluster.traffic.stop();
         rehearsal.world.runFor(Duration.ofSeconds(5));
         cluster.network.chargeFor(
                 request -> request instanceof ToWorker.TakeSamples ? Duration.ofSeconds(1) : Duration.ZERO);
-        var options = new PlanOptions(false, false, false, Optional.empty());
-        CompletableFuture<Optional<MigrationReport>> slow = beginAndStopInPlanning();
-
-        var one = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", options);
-        var other = cluster.operator.offerInAView("extra", "SELECT * FROM by_customer", options);
-
-        rehearsal.await(CompletableFuture.allOf(slow, one, other));
     }
 
     private CompletableFuture<Optional<MigrationReport>> beginAndStopInPlanning() {

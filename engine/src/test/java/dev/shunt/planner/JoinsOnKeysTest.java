@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
 class JoinsOnKeysTest {
@@ -21,6 +22,7 @@ class JoinsOnKeysTest {
 CREATE TABLE parcels (id INT PRIMARY KEY, route INT, code TEXT, tags TEXT[], firm INT);
 CREATE TABLE routes (id INT PRIMARY KEY, depot INT, code TEXT, firm INT);
 CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
+CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
 """;
 
     static final List<String> QUERIES = List.of(
@@ -46,6 +48,8 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
             "SELECT p.id, n FROM parcels p, routes r, LATERAL (SELECT sum(name::int) AS n FROM depots d WHERE d.id = r.depot) s, depots e WHERE e.id = p.route AND e.id = r.id",
             "SELECT (SELECT (SELECT sum(name::int) FROM depots WHERE id = p.id) FROM routes r WHERE r.id = p.route) FROM parcels p",
             "SELECT (SELECT (SELECT count(*) FROM depots d JOIN routes s ON s.id = d.name::int WHERE d.id = r.depot) FROM routes r WHERE r.id = p.route) FROM parcels p",
+            "SELECT p.id, d.name FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot",
+            "SELECT p.id FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN bays d ON d.firm = p.firm AND d.id = s.depot WHERE NOT EXISTS (SELECT 1 FROM routes x WHERE x.id = p.id AND x.depot > d.id)",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag WHERE r.id = p.route",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
 
@@ -53,6 +57,16 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
     void norWhereTheTimeTestsALeftJoin() throws SQLException {
         noProductIsStoredOrWorkedThrough(
                 "SELECT p.id, d.name FROM parcels p LEFT JOIN routes r ON r.id = p.route JOIN depots d ON d.id = coalesce(r.depot, 1) WHERE coalesce(extract(epoch FROM now()) - r.firm > 0, true)");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A join after a LATERAL subquery is made first, on the part of its key that does not come from the subquery",
+            withExceptions = AssertionError.class)
+    void norWhereAPartOfTheKeyComesFromALateralSubquery() throws SQLException {
+        noProductIsStoredOrWorkedThrough(
+                "SELECT p.id, d.name FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE id = p.code::int ORDER BY depot LIMIT 1) s ON true JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot");
     }
 
     /** The pairs would be counted in memory, which touches no entry. */
@@ -79,6 +93,7 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
                 rig.mirror("""
 INSERT INTO parcels SELECT n, n, n, '{a}', 1 FROM generate_series(1, %1$d) n;
 INSERT INTO routes SELECT n, n, n, 1 FROM generate_series(1, %1$d) n;
+INSERT INTO bays SELECT 1, n, n FROM generate_series(1, %1$d) n;
 INSERT INTO depots SELECT n, n, 1 FROM generate_series(1, %1$d) n
 """.formatted(ROWS));
 

@@ -38,6 +38,18 @@ public final class CancelCommand implements Callable<Integer> {
             }
             List<MigrationReport> unfinished = client.status().migrations();
             if (unfinished.isEmpty()) {
+                // One that was sent under another name, as with --author, is not withdrawn, but must not be denied
+                // either.
+                long last = client.history().migrations().stream()
+                        .mapToLong(MigrationReport::id)
+                        .max()
+                        .orElse(0);
+                client.awaitPlanning();
+                unfinished = client.history().migrations().stream()
+                        .filter(report -> report.id() > last || !report.phase().hasEnded())
+                        .toList();
+            }
+            if (unfinished.isEmpty()) {
                 cluster.result(Map.of(), () -> "No migration is running.");
                 return Exit.DONE;
             }

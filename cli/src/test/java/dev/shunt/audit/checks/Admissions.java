@@ -4,7 +4,6 @@ import static dev.shunt.audit.checks.Violation.Promise.ADMITTED_MEANS_FINISHED;
 import static dev.shunt.audit.checks.Violation.Promise.COMMANDS;
 import static dev.shunt.audit.checks.Violation.Promise.REFUSED_MEANS_UNCHANGED;
 
-import dev.shunt.audit.history.Call.Outcome;
 import dev.shunt.audit.history.EndedMigrations;
 import dev.shunt.audit.history.Event.Command;
 import dev.shunt.audit.history.Event.Migration;
@@ -58,15 +57,16 @@ record Admissions(History history, Findings findings) {
                         .allMatch(new EndedMigrations(history)::wasRefusedInTheQueue);
     }
 
-    /** Whether a COPY had been sent that no read had seen when the command began. */
+    /** Whether a COPY was under way: one that was committed, and that no read had seen when the command began. */
     private boolean metACopy(Command command) {
-        List<Point> seen = history.snapshots().stream()
-                .map(Read::point)
-                .filter(point -> point.seenAt() < command.start())
-                .toList();
+        List<Point> points = history.snapshots().stream().map(Read::point).toList();
         return history.all(Write.class).stream()
-                .filter(write -> write.copies() && write.call().outcome() != Outcome.FAILED)
-                .filter(write -> write.call().start() < command.end())
-                .anyMatch(write -> seen.stream().allMatch(point -> point.head(write.lane()) < write.seq()));
+                .filter(write -> write.copies() && write.call().start() < command.end())
+                .flatMap(write -> points.stream()
+                        .filter(point -> point.head(write.lane()) >= write.seq())
+                        .map(Point::seenAt)
+                        .min(Long::compare)
+                        .stream())
+                .anyMatch(firstSeen -> firstSeen >= command.start());
     }
 }

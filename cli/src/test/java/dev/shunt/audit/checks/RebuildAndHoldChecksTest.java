@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,7 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     private static final String LISTED = "{\"name\":\"daily\",\"action\":\"alter\",\"class\":\"rebuild\"}";
     private static final String REMEDY = "It would be admitted with --window 9s.";
     private static final Graph HELD = NEW.toggled(Edit.OTHER_JOIN_KEY, 3);
+    private static final Change COPY = new Change.CopyOrders(1000, 0, 1, 0);
     private static final long NAMED = 77;
 
     @BeforeEach
@@ -120,8 +122,8 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     @Test
     void letsARefusalHaveANumberOnlyIfItDidNothingButWait() {
         String waited = "\"id\":4,\"phase\":\"refused\",\"work\":[],\"unsavedWork\":[],\"diskBytes\":0";
-        events.add(copy(29));
-        events.add(command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 4));
+        copyInWrite(WRITES);
+        events.add(command(Kind.OVER_BUDGET, 29, 3, REMEDY, NEW, 4));
         events.add(journal(waited));
         assertThat(broken()).isEmpty();
         for (String report : List.of(
@@ -138,22 +140,23 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     @Test
     void findsAQueuedRefusalThatHadNoLoadToWaitFor() {
         events.add(journal("\"id\":4,\"phase\":\"refused\""));
-        events.add(command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 4));
+        events.add(command(Kind.OVER_BUDGET, 29, 3, REMEDY, NEW, 4));
         assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
-        events.add(copy(43));
-        assertThat(broken()).contains(Promise.REFUSED_MEANS_UNCHANGED);
+        copyInWrite(20);
+        events.add(new Write(call(WRITER, 29, Outcome.UNKNOWN, "40003"), 1, 1, List.of(COPY)));
+        assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
     }
 
     @Test
     void findsAQueuedRefusalThatChangedSomethingOrWasNotToWait() {
-        events.add(copy(29));
+        copyInWrite(WRITES);
         events.add(journal("\"id\":4,\"phase\":\"refused\""));
         events.add(journal("\"id\":5,\"phase\":\"refused\""));
         for (Migration refusal : List.of(
-                command(Kind.OVER_BUDGET, 40, 3, REMEDY, HELD, 4),
-                command(Kind.OVER_BUDGET, 40, 3, REMEDY, NEW, 5),
-                command(Kind.DATA_LOSS, 40, 3, "", NEW, 4),
-                command(Kind.BLOCKED, 40, 3, "", NEW, 4))) {
+                command(Kind.OVER_BUDGET, 29, 3, REMEDY, HELD, 4),
+                command(Kind.OVER_BUDGET, 29, 3, REMEDY, NEW, 5),
+                command(Kind.DATA_LOSS, 29, 3, "", NEW, 4),
+                command(Kind.BLOCKED, 29, 3, "", NEW, 4))) {
             events.add(refusal);
             assertThat(broken()).containsExactly(Promise.REFUSED_MEANS_UNCHANGED);
             events.removeLast();
@@ -252,9 +255,12 @@ class RebuildAndHoldChecksTest extends HonestHistory {
         return new Migration(Kind.REBUILD, List.of(command), NEW.edition(), 2);
     }
 
-    private static Write copy(int second) {
-        return new Write(
-                call(WRITER, second, Outcome.UNKNOWN, "40003"), 1, 1, List.of(new Change.CopyOrders(1000, 1, 1, 0)));
+    private void copyInWrite(int seq) {
+        replaceWrite(new Write(
+                call(WRITER, seq),
+                0,
+                seq,
+                Stream.concat(changes(seq).stream(), Stream.of(COPY)).toList()));
     }
 
     private static Journal journal(String report) {

@@ -1,12 +1,14 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Expectation;
+import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.ledger.Journal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,19 +20,17 @@ import java.util.stream.Collectors;
 final class LaterEdits {
     private LaterEdits() {}
 
-    /**
-     * True also if the history no longer tells.
-     *
-     * @param ownMigrations those that the plan's author had started, and knew of
-     */
-    static boolean overlap(Expectation expected, List<Long> ownMigrations, Journal journal) {
+    /** True also if the history no longer tells. Migrations that the author had started, and knew of, do not count. */
+    static boolean overlap(Expectation expected, Edits edits, Journal journal) {
         List<MigrationReport> later = since(expected, journal);
         if (later.size() < journal.live().number() - expected.version()) {
             return true;
         }
-        Set<String> edited = editedNames(expected.tables());
+        // A plan lists a table that it renames only under its new name.
+        var edited = new HashSet<>(editedNames(expected.tables()));
+        edits.definitions().forEach(edit -> edited.add(edit.name()));
         return later.stream()
-                .filter(report -> !ownMigrations.contains(report.id()))
+                .filter(report -> !edits.ownMigrations().contains(report.id()))
                 .anyMatch(report -> !Collections.disjoint(edited, editedNames(report.tables())));
     }
 

@@ -26,7 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
 /** Answers {@code apply}: finds the request's migration if it has one, and otherwise begins it, queues it or refuses it. */
@@ -86,23 +86,30 @@ public final class MigrationIntake {
     }
 
     /**
-     * A request with nothing to do may take back an earlier one that is still being planned, so it is judged again after that.
-     * It must not wait within its turn, which the other may need.
+     * A request may take back an earlier one that is still being planned. So it waits for its author's, and if it has nothing to
+     * do, it is judged again after all others. It must not wait within its turn, which the other may need.
      */
     private CompletableFuture<ApplyReply> decide(ApplyRequest request, String fingerprint) {
         CompletableFuture<Void> earlier = underWay.allAnswered();
         boolean isFirst = earlier.isDone();
-        Supplier<CompletableFuture<ApplyReply>> judge = () -> starter.untilDecided(() -> attempt(request, fingerprint));
-        return judge.get()
+        return underWay.answeredOf(request.author())
+                .thenComposeAsync(_ -> judge(request, fingerprint), term.loop())
                 .thenComposeAsync(
                         reply -> isFirst || !reply.equals(ApplyReply.NOTHING_TO_DO)
                                 ? CompletableFuture.completedFuture(reply)
-                                : earlier.thenComposeAsync(_ -> judge.get(), term.loop()),
+                                : earlier.thenComposeAsync(_ -> judge(request, fingerprint), term.loop()),
                         term.loop());
     }
 
+    /** Like one that is queued, a whole folder that is overtaken keeps its edits, and so spares what was made meanwhile. */
+    private CompletableFuture<ApplyReply> judge(ApplyRequest request, String fingerprint) {
+        var plan = new AtomicReference<>(request.plan());
+        return starter.untilDecided(() -> attempt(request, plan, fingerprint));
+    }
+
     /** Empty if the journal has moved on meanwhile. If the step took effect, the next attempt finds its migration. */
-    private CompletableFuture<Optional<ApplyReply>> attempt(ApplyRequest request, String fingerprint) {
+    private CompletableFuture<Optional<ApplyReply>> attempt(
+            ApplyRequest request, AtomicReference<MigrationApi.PlanRequest> plan, String fingerprint) {
         Journal journal = term.state().journal();
         Optional<ApplyReply> answer = find(request, fingerprint, journal).or(() -> staleGraph(request, journal));
         if (answer.isPresent()) {
@@ -113,7 +120,12 @@ public final class MigrationIntake {
         }
         long id = journal.lastMigration() + 1;
         return admissions
-                .admit(journal, id, request.plan())
+                .admit(journal, id, plan.get())
+                .thenApply(admission -> {
+                    plannedIn(admission)
+                            .ifPresent(planned -> plan.set(request.plan().with(planned.requested())));
+                    return admission;
+                })
                 .thenComposeAsync(
                         admission -> switch (unlessUnintended(admission, request, journal)) {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
@@ -129,21 +141,24 @@ public final class MigrationIntake {
     }
 
     private static Admission unlessUnintended(Admission admission, ApplyRequest request, Journal journal) {
-        Optional<String> why = switch (admission) {
-            case Admission.Refused _ -> Optional.empty();
-            case Admission.MustWait waiting -> whyUnintended(request, waiting.planned(), journal);
-            case Admission.Admitted admitted -> whyUnintended(request, admitted.planned(), journal);
-        };
+        Optional<String> why = plannedIn(admission).flatMap(planned -> whyUnintended(request, planned, journal));
         return why.isPresent() ? new Admission.Refused(new Problem(Problem.Kind.REFUSED, why.get())) : admission;
+    }
+
+    private static Optional<PlannedChange> plannedIn(Admission admission) {
+        return switch (admission) {
+            case Admission.Refused _ -> Optional.empty();
+            case Admission.MustWait waiting -> Optional.of(waiting.planned());
+            case Admission.Admitted admitted -> Optional.of(admitted.planned());
+        };
     }
 
     /** A plan that has been carried out already has nothing left to do, and so is not stale. */
     private static Optional<String> whyUnintended(ApplyRequest request, PlannedChange planned, Journal journal) {
-        List<Long> own = request.plan().edits().map(Edits::ownMigrations).orElse(List.of());
         return Retractions.refusal(request, planned, journal)
                 .or(() -> request.expected()
                         .filter(_ -> !planned.plan().tables().isEmpty())
-                        .filter(expected -> LaterEdits.overlap(expected, own, journal))
+                        .filter(expected -> LaterEdits.overlap(expected, planned.requested(), journal))
                         .flatMap(expected -> Staleness.ofGraph(expected, journal)));
     }
 

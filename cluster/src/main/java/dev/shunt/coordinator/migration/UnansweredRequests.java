@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The requests to apply that the coordinator is working on, oldest first. Planning one can take seconds. */
 final class UnansweredRequests {
@@ -49,8 +50,15 @@ final class UnansweredRequests {
     }
 
     CompletableFuture<Void> allAnswered() {
-        return CompletableFuture.allOf(
-                        byToken.values().stream().map(Entry::reply).toArray(CompletableFuture<?>[]::new))
+        return answered(byToken.values().stream());
+    }
+
+    CompletableFuture<Void> answeredOf(String author) {
+        return answered(byToken.values().stream().filter(entry -> entry.author.equals(author)));
+    }
+
+    private static CompletableFuture<Void> answered(Stream<Entry> entries) {
+        return CompletableFuture.allOf(entries.map(Entry::reply).toArray(CompletableFuture<?>[]::new))
                 .exceptionally(_ -> null);
     }
 }

@@ -108,17 +108,17 @@ public final class Operator {
 
     /** Adds a view in the same way. The model does not know it, so nobody may read it. */
     public CompletableFuture<MigrationReport> editInAView(String name, String query, PlanOptions options) {
-        return offerInAView(name, query, options)
+        return offerInAView(name, query, options, "colleague")
                 .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
     }
 
     /** The same, but it may be refused, or have nothing to do. */
-    public CompletableFuture<ApplyReply> offerInAView(String name, String query, PlanOptions options) {
+    public CompletableFuture<ApplyReply> offerInAView(String name, String query, PlanOptions options, String author) {
         var sources = new ArrayList<>(Definition.PLAIN.sources());
         sources.add(new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query)));
         var plan = new PlanRequest(sources, options)
                 .with(Edits.tracked(new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(sources))));
-        return apply(ApplyRequest.of(plan, audit.requestingNothing(), "colleague"));
+        return apply(ApplyRequest.of(plan, audit.requestingNothing(), author));
     }
 
     /** Edits nothing, and so at most builds views again that are set aside. */

@@ -152,7 +152,38 @@ public final class PostponedLateral {
                 : isKnown(table.on(), table.range())
                         && !canFail(table, table.on())
                         && Expressions.conjuncts(table.on()).stream().anyMatch(test -> ties(table, test));
-        return isTied && !JoinedPart.hasProduct(table.rows()) && !LateralChain.hasFailingKey(table.rows());
+        return isTied
+                && !needsWhatStaysBehind(table)
+                && !JoinedPart.hasProduct(table.rows())
+                && !LateralChain.hasFailingKey(table.rows());
+    }
+
+    /**
+     * Whether a part of its key comes from the subquery, however indirectly, or from a table that was written before it and has not
+     * moved. The rest of the key, such as a tenant, may match nearly every row.
+     */
+    private boolean needsWhatStaysBehind(Table table) {
+        List<Table> others = later.stream()
+                .flatMap(step -> step instanceof Table other && other != table ? Stream.of(other) : null)
+                .toList();
+        var behind = new BitSet();
+        behind.set(width(mark), width(mark) + width(chain.lateral().right()));
+        for (int round = 0; round < others.size(); round++) {
+            others.stream().filter(other -> isEquated(other, behind)).forEach(other -> behind.or(other.range()));
+        }
+        others.stream().filter(other -> other.start() < table.start()).forEach(other -> behind.or(other.range()));
+        return isEquated(table, behind);
+    }
+
+    private boolean isEquated(Table table, BitSet columns) {
+        return later.stream()
+                .flatMap(step -> switch (step) {
+                    case Table joined -> Expressions.conjuncts(joined.on()).stream();
+                    case Condition(Expression test) -> Stream.of(test);
+                })
+                .filter(Relations::equatesColumns)
+                .map(Expressions::columns)
+                .anyMatch(read -> read.intersects(table.range()) && read.intersects(columns));
     }
 
     /** Then the join stays after the subquery, which may drop the rows on which it would fail. */
