@@ -80,7 +80,39 @@ All write Debezium's records by hand; no real connector was run.
 a topic which was created again beside the old topics of the same transactions. A declaration has one more optional field, which an earlier release drops.
 Adding a table or a column reads the other topics once more, for up to the last 32,768 transactions. The counts of 65,536 transactions stay in memory.
 
+## More transactions than memory holds
+**How it showed.** A tester of that fix found torn reads with no fault at all: 1,500 transactions a second, to a topic of one partition and another of 127. And when a stall of 30 s ended under load,
+thousands landed in parts.
+
+**Cause.** The source remembered where only so many transactions lay in each partition, as few as 1,024. Older ones landed with any cut, even one that left out their changes in other partitions,
+because those had come in the last second.
+
+**Fix.** The limit is on all partitions together, and what was read first goes first. No cut is made until what has been pushed out has settled, and none that leaves out a transaction of which a part was (`DisplacedRuns`).
+Only so many names are kept, so after a stall that held everything, what the partition has caught up with must settle too.
+
+**Tests.** `CutsUnderLoadTest`. Three cases of `CutsTest` now set a small limit, as they relied on the old one to overflow.
+
+**Cost.** What piled up behind a long stall lands a second later. Up to 131,072 more names stay in memory. A source that gets over about 100,000 transactions in every second, counting each once in each of its partitions, lands nothing until that eases.
+
+## Changes that were counted wrongly
+**How it showed.** The same tester found three more cases.
+- A connector restarted while a partition was stalled, and sent a change again. That was counted for the missing one, and landed alone.
+- A table was added while a partition was stalled from which retention had removed every record, however old. A part landed after a minute.
+- A connector was down for minutes within a transaction, began it again, and sent the rest. When a table was added later, the source stopped for good. The fix for long stalls had caused this one.
+
+**Cause.** Records were counted, not changes. An empty partition was taken to have lost records up to when the table was added. And `LookBack` went back to the last `BEGIN` of a transaction, not to its first.
+
+**Fix.** Changes with the same `transaction.total_order` count once (`ArrivedChanges`). The position keeps the time of the last record that was read in each partition, and what has expired before the position is no later. The first `BEGIN` counts.
+
+**Tests.** `CutsTest.aChangeThatIsSentAgainDoesNotStandInForOneThatHasStalled`, and in `DebeziumStallsIT` `aStalledPartitionThatHasLostOnlyEarlierRecordsIsAwaited` and `changesThatWereSentBeforeTheirTransactionWasBegunAgainAreFound`.
+
+**Cost.** A Kafka source's position has one more optional field, with a time for each partition. An earlier release drops it, and a partition is then treated as before until it has had another record.
+
 ### What is left
+A partition that was emptied before the source first read it, or read it again from its beginning, does not say when its records were sent. They may have been those of any transaction that had begun by then,
+so a stall in such a one is awaited for a minute only (`DebeziumStallsIT.soIsOneThatWasEmptiedBeforeItWasFirstRead`, expected to fail). `retention.ms` is no bound: records that an operator or `retention.bytes` has removed
+leave the same empty partition, and the source would wait for them for ever.
+
 A source that starts, as after a failover, reads only the last 32,768 ends. If a partition has stalled at an earlier transaction, and none of those has a change for it, the stall is missed
 (`CutsTest.aStallIsFoundAtTheFarEndOfALongBacklog`, expected to fail). It takes a scout that reads a backlog a piece at a time, in step with the ends. That was not tried.
 

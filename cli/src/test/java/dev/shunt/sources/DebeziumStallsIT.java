@@ -23,14 +23,25 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Transactions of Debezium's whose end counts changes that have not come. Each test has a connector with two tables, of two
  * partitions each. Its records are an hour old, so a stall has lasted that long.
  */
 class DebeziumStallsIT {
-    private static final List<String> CONNECTORS =
-            List.of("stalled", "added", "widened", "split", "expired", "compacted", "sifted");
+    private static final List<String> CONNECTORS = List.of(
+            "stalled",
+            "added",
+            "widened",
+            "split",
+            "expired",
+            "compacted",
+            "sifted",
+            "emptied",
+            "unread",
+            "rebegun",
+            "outlived");
 
     @TempDir
     private static Path folder;
@@ -145,6 +156,66 @@ class DebeziumStallsIT {
     }
 
     @Test
+    void aStalledPartitionThatHasLostOnlyEarlierRecordsIsAwaited() throws Exception {
+        connect("emptied");
+        sendOneChangeToEach(7, 1);
+        follow(false, "a");
+        rig.awaitRows("TABLE emptied_a", "1");
+        rig.declare(Map.of());
+        stallAtAnEmptiedPartition();
+
+        follow(false, "a", "b");
+        assertNoPartLands();
+
+        change(8, "a", 0, 2);
+        rig.awaitRows("SELECT count(*) FROM emptied_a JOIN emptied_b USING (id)", "2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Debezium's transactions: a stall is missed at a partition that was emptied before it was first read",
+            withExceptions = AssertionError.class)
+    void soIsOneThatWasEmptiedBeforeItWasFirstRead() throws Exception {
+        connect("unread");
+        sendOneChangeToEach(7, 1);
+        stallAtAnEmptiedPartition();
+
+        follow(false, "a", "b");
+        assertNoPartLands();
+    }
+
+    @Test
+    void changesThatWereSentBeforeTheirTransactionWasBegunAgainAreFound() throws Exception {
+        connect("rebegun");
+        begin(7);
+        change(7, "a", 0, 1);
+        change(7, "a", 0, 2);
+        millis += Duration.ofMinutes(5).toMillis();
+        begin(7);
+        change(7, "a", 0, 3);
+        change(7, "b", 0, 1);
+        end(7, 3, 1);
+        follow(false, "a");
+        rig.awaitRows("SELECT count(*) FROM rebegun_a", "3");
+
+        follow(false, "a", "b");
+        rig.awaitRows("TABLE rebegun_b", "1");
+    }
+
+    @Test
+    void changesThatLandedAndHaveExpiredSinceAreNotAwaited() throws Exception {
+        connect("outlived");
+        sendOneChangeToEach(7, 1);
+        follow(false, "a");
+        rig.awaitRows("TABLE outlived_a", "1");
+        broker.deleteRecordsBefore("outlived.public.a", 1);
+
+        follow(false, "a", "b");
+        rig.awaitRows("TABLE outlived_b", "1");
+    }
+
+    @Test
     void norAreThoseThatLandedAndThatCompactionHasRemovedSince() throws Exception {
         connect(
                 "compacted",
@@ -180,6 +251,22 @@ class DebeziumStallsIT {
 
         follow(true, "a", "b");
         rig.awaitRows("TABLE sifted_a", "1");
+    }
+
+    private void stallAtAnEmptiedPartition() throws Exception {
+        broker.deleteRecordsBefore(connector + ".public.a", 1);
+        millis += Duration.ofMinutes(10).toMillis();
+        begin(8);
+        change(8, "b", 0, 2);
+        end(8, 1, 1);
+    }
+
+    private void assertNoPartLands() {
+        String part = "SELECT id FROM %s_b WHERE id = 2".formatted(connector);
+        eventually(() -> assertThat(rig.status("source").detail().contains(connector + " 8 lacks changes")
+                        || !rig.query(part).isEmpty())
+                .isTrue());
+        assertThat(rig.query(part)).isEmpty();
     }
 
     private void connect(String name) throws Exception {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,23 +32,19 @@ final class AnnouncedEnds {
     static final int MOST_KEPT = 1 << 15;
     static final int MOST_COUNTED = 2 * MOST_KEPT;
 
-    /** What has come of a transaction: its changes by topic, and when the last was sent. */
-    private record Arrived(Map<String, Long> changes, long lastMillis) {
-        Arrived and(Arrived other) {
-            var both = new HashMap<>(changes);
-            other.changes.forEach((topic, count) -> both.merge(topic, count, Long::sum));
-            return new Arrived(Map.copyOf(both), Math.max(lastMillis, other.lastMillis));
-        }
-    }
+    private record Begin(String transaction, long millis) {}
 
     /** Ends are numbered in the order in which they were sent. No change was sent before {@code sinceMillis}. */
     private record End(long number, Map<String, Long> changes, long sinceMillis, long millis) {}
 
     private final SequencedMap<String, End> ends = new LinkedHashMap<>();
     /** Also of those that have landed, as a connector that restarts may send a part of one again. */
-    private final Map<String, Arrived> arrived = new HashMap<>();
+    private final Map<String, ArrivedChanges> arrived = new HashMap<>();
     /** By connector, when it last announced anything. */
     private final Map<String, Long> lastBoundaryMillis = new HashMap<>();
+
+    /** By connector, the transaction that it began last, and when it first did. */
+    private final Map<String, Begin> lastBegun = new HashMap<>();
 
     private final Map<String, Long> lastEndMillis = new HashMap<>();
     /** By topic, a time after which nothing was sent that Kafka has removed. */
@@ -73,13 +70,23 @@ final class AnnouncedEnds {
         connectors = readable;
     }
 
-    void begin(String connector, long millis) {
-        lastBoundaryMillis.put(connector, millis);
+    /** A connector that restarts within a transaction begins it again, and may send only the rest. */
+    void begin(String connector, String id, long millis) {
+        Begin first = lastBegun.merge(
+                connector,
+                new Begin(nameOf(connector, id), millis),
+                (earlier, later) -> earlier.transaction.equals(later.transaction) ? earlier : later);
+        lastBoundaryMillis.put(connector, first.millis);
     }
 
-    /** {@code changes} has only the source's own topics. The connector of PostgreSQL adds a place in the log to the id. */
+    /** The connector of PostgreSQL adds a place in the log to the id. */
+    private static String nameOf(String connector, String id) {
+        return connector + " " + (id.matches("\\d+:\\d+") ? id.substring(0, id.indexOf(':')) : id);
+    }
+
+    /** {@code changes} has only the source's own topics. */
     void add(String connector, String id, Map<String, Long> changes, long millis) {
-        String name = connector + " " + (id.matches("\\d+:\\d+") ? id.substring(0, id.indexOf(':')) : id);
+        String name = nameOf(connector, id);
         long since = lastBoundaryMillis.getOrDefault(connector, forgottenUpToMillis);
         // One that is sent again after a restart is no later for that.
         End earliest = ends.containsKey(name) ? ends.get(name) : new End(++added, changes, since, millis);
@@ -91,8 +98,9 @@ final class AnnouncedEnds {
         }
     }
 
-    void count(String transaction, String topic, long sentMillis) {
-        arrived.merge(transaction, new Arrived(Map.of(topic, 1L), sentMillis), Arrived::and);
+    /** {@code order} is as for {@link ArrivedChanges#add}. */
+    void count(String transaction, String topic, OptionalLong order, long sentMillis) {
+        arrived.computeIfAbsent(transaction, _ -> new ArrivedChanges()).add(topic, order, sentMillis);
         if (arrived.size() > MOST_COUNTED) {
             evictCounts();
         }
@@ -112,7 +120,7 @@ final class AnnouncedEnds {
     /** By age, as in a backlog a quiet partition's newest changes are read before a busy one's oldest. */
     private void evictCounts() {
         List<String> oldest = arrived.entrySet().stream()
-                .sorted(Comparator.comparingLong(counted -> counted.getValue().lastMillis))
+                .sorted(Comparator.comparingLong(counted -> counted.getValue().lastMillis()))
                 .limit(MOST_COUNTED / 4)
                 .map(Map.Entry::getKey)
                 .toList();
@@ -120,7 +128,8 @@ final class AnnouncedEnds {
             if (stall.isOf(transaction)) {
                 stall.overflow();
             } else {
-                uncountedUpToMillis = Math.max(uncountedUpToMillis, arrived.remove(transaction).lastMillis);
+                uncountedUpToMillis = Math.max(
+                        uncountedUpToMillis, arrived.remove(transaction).lastMillis());
                 displaced.remove(transaction);
             }
         }
@@ -174,7 +183,9 @@ final class AnnouncedEnds {
                 .filter(name -> !isForgotten(name) && lacksAnything(name, reached, nowMillis))
                 .collect(Collectors.toSet());
         stall.update(
-                awaited.stream().collect(Collectors.toMap(name -> name, name -> arrived.get(name).lastMillis)),
+                awaited.stream()
+                        .collect(Collectors.toMap(
+                                name -> name, name -> arrived.get(name).lastMillis())),
                 awaited.stream().anyMatch(displaced::contains),
                 nowMillis);
         overdue = stall.oldest()
@@ -210,13 +221,13 @@ final class AnnouncedEnds {
         End end = ends.get(transaction);
         return !stall.isOf(transaction)
                 && (end == null
-                        ? arrived.get(transaction).lastMillis <= forgottenUpToMillis
+                        ? arrived.get(transaction).lastMillis() <= forgottenUpToMillis
                         : end.sinceMillis <= uncountedUpToMillis);
     }
 
     private boolean lacksAnything(String transaction, Map<String, Long> reached, long nowMillis) {
         End end = ends.get(transaction);
-        long lastMillis = arrived.get(transaction).lastMillis;
+        long lastMillis = arrived.get(transaction).lastMillis();
         if (end == null) {
             // Ends come in order, so one that was sent well after its last change has overtaken its own.
             return connectors.stream()
@@ -233,15 +244,15 @@ final class AnnouncedEnds {
         if (!ends.containsKey(transaction)) {
             return List.of();
         }
-        Map<String, Long> come = arrived.get(transaction).changes;
+        ArrivedChanges come = arrived.get(transaction);
         return ends.get(transaction).changes.entrySet().stream()
-                .filter(sent -> come.getOrDefault(sent.getKey(), 0L) < sent.getValue())
+                .filter(sent -> come.countIn(sent.getKey()) < sent.getValue())
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
     }
 
     private boolean isOverdue(String transaction, long nowMillis) {
-        return nowMillis - arrived.get(transaction).lastMillis > PATIENCE.toMillis();
+        return nowMillis - arrived.get(transaction).lastMillis() > PATIENCE.toMillis();
     }
 }

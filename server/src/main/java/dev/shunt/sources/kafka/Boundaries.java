@@ -105,7 +105,7 @@ final class Boundaries {
                                         changesIn(boundary, connector, topics),
                                         record.timestamp());
                             } else if (boundary.path("status").asText().equals("BEGIN")) {
-                                ends.begin(connector, record.timestamp());
+                                ends.begin(connector, boundary.path("id").asText(), record.timestamp());
                             }
                         }
                     }));

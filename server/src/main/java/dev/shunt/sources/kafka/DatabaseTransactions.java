@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -27,15 +28,18 @@ final class DatabaseTransactions {
     /** What names a transaction in PostgreSQL and Oracle, in MySQL, and in SQL Server. */
     private static final List<String> NAMING_FIELDS = List.of("txId", "gtid", "commit_lsn");
 
-    /** In a backlog, one that so many have followed in its partition has long ended. */
+    /** Of all partitions together. Far more than come in the second for which a transaction waits. */
     private static final int MOST_RUNS = 1 << 17;
 
-    private record Run(String transaction, long from, long to) {}
+    /** Runs are numbered in the order in which they were read. */
+    private record Run(long number, String transaction, long from, long to) {}
 
     /** {@code isCounted} if its transaction is to wait for an end, and for what that counts. */
-    private record Change(String transaction, boolean isCounted) {}
+    private record Change(String transaction, boolean isCounted, OptionalLong order) {}
 
     private final boolean isFiltered;
+    private final int mostRuns;
+    private final DisplacedRuns displaced;
     private final Map<String, Documents> documents = new HashMap<>();
     private final Map<TopicPartition, Deque<Run>> runs = new HashMap<>();
     private final Set<String> announcers = new HashSet<>();
@@ -43,12 +47,21 @@ final class DatabaseTransactions {
     /** By partition, the {@linkplain AnnouncedEnds#numberOf number} of the latest transaction in it that has ended. */
     private final Map<TopicPartition, Long> reached = new HashMap<>();
 
+    private long runsRead;
+    private int runsKept;
+    private boolean wasStalled;
     private Set<String> incomplete = Set.of();
     private Set<String> begun = Set.of();
 
     /** @param isFiltered whether changes may be dropped on their way to the topics, so that counts say nothing */
     DatabaseTransactions(boolean isFiltered) {
+        this(isFiltered, MOST_RUNS);
+    }
+
+    DatabaseTransactions(boolean isFiltered, int mostRuns) {
         this.isFiltered = isFiltered;
+        this.mostRuns = mostRuns;
+        displaced = new DisplacedRuns(mostRuns);
     }
 
     /** The connectors whose records show that they announce where transactions begin and end. */
@@ -116,13 +129,15 @@ final class DatabaseTransactions {
             if (isAnnounced) {
                 announcers.add(source.path("name").asText());
             }
+            JsonNode place = change.path("transaction").path("total_order");
+            OptionalLong order = place.isIntegralNumber() ? OptionalLong.of(place.asLong()) : OptionalLong.empty();
             return NAMING_FIELDS.stream()
                     .filter(field -> source.hasNonNull(field)
                             && !change.path("op").asText().equals("r"))
                     .findFirst()
                     .map(field -> source.path("name").asText() + " "
                             + source.get(field).asText())
-                    .map(transaction -> new Change(transaction, isAnnounced && !isFiltered));
+                    .map(transaction -> new Change(transaction, isAnnounced && !isFiltered, order));
         } catch (Unreadable _) {
             return Optional.empty();
         }
@@ -159,17 +174,29 @@ final class DatabaseTransactions {
 
     private void count(String topic, Record record, Change change) {
         if (change.isCounted) {
-            ends.count(change.transaction, topic, record.timestamp());
+            ends.count(change.transaction, topic, change.order, record.timestamp());
         }
     }
 
     void add(TopicPartition partition, long offset, String transaction) {
         Deque<Run> own = runs.computeIfAbsent(partition, _ -> new ArrayDeque<>());
         boolean goesOn = !own.isEmpty() && own.getLast().transaction.equals(transaction);
-        own.add(new Run(transaction, goesOn ? own.removeLast().from : offset, offset + 1));
-        if (own.size() > Math.max(MOST_RUNS / runs.size(), MOST_RUNS >> 7)) {
-            ends.displace(own.removeFirst().transaction);
+        own.add(new Run(++runsRead, transaction, goesOn ? own.removeLast().from : offset, offset + 1));
+        if (!goesOn && ++runsKept > mostRuns) {
+            displaceUpTo(runsRead - mostRuns + mostRuns / 8);
         }
+    }
+
+    /** A partition keeps its last run, which may go on, and which shows how far it has come. */
+    private void displaceUpTo(long number) {
+        runs.forEach((partition, own) -> {
+            while (own.size() > 1 && own.getFirst().number <= number) {
+                Run run = own.removeFirst();
+                runsKept--;
+                displaced.add(partition, run.transaction, run.to);
+                ends.displace(run.transaction);
+            }
+        });
     }
 
     /**
@@ -199,6 +226,13 @@ final class DatabaseTransactions {
                 grown |= addThoseBehind(own, waiting);
             }
         }
+        boolean isStalled = ends.stall().holdsEverything();
+        if (wasStalled && !isStalled) {
+            // What the partition has caught up with belongs to transactions whose other changes land with any cut.
+            runs.forEach((partition, own) ->
+                    Optional.ofNullable(own.peekLast()).ifPresent(last -> displaced.awaitSettling(partition, last.to)));
+        }
+        wasStalled = isStalled;
         var first = new HashMap<TopicPartition, Long>();
         runs.forEach((partition, own) -> {
             own.removeIf(run -> !waiting.contains(run.transaction));
@@ -206,10 +240,11 @@ final class DatabaseTransactions {
                 first.put(partition, own.getFirst().from);
             }
         });
-        // What has been displaced lands with any cut. Until something has settled, its other changes would not.
-        if (ends.stall().holdsEverything() || (ends.stall().isOverflowing() && settled.isEmpty())) {
+        runsKept = runs.values().stream().mapToInt(Deque::size).sum();
+        if (isStalled || !displaced.canLandWithout(waiting, settled, unfinished)) {
             runs.keySet().forEach(partition -> first.put(partition, 0L));
         } else {
+            displaced.drain();
             ends.drain();
         }
         return first;

@@ -310,7 +310,16 @@ public final class KafkaReader {
                 .mapToLong(topic -> topic.offsets().begunAtMillis())
                 .max()
                 .orElseThrow();
-        scout = Optional.of(new Scout(admin, fetcher, debezium, begunAtMillis));
+        var lastSentMillis = new HashMap<TopicPartition, Long>();
+        topics.forEach((name, topic) -> topic.offsets()
+                .lastSentMillis()
+                .orElse(Map.of())
+                .forEach((partition, millis) -> lastSentMillis.put(new TopicPartition(name, partition), millis)));
+        scout = Optional.of(new Scout(
+                admin,
+                fetcher,
+                debezium,
+                partition -> Math.min(begunAtMillis, lastSentMillis.getOrDefault(partition, Long.MAX_VALUE))));
     }
 
     private void pollToCut(Scout ahead) {

@@ -4,6 +4,7 @@ import dev.shunt.sources.sink.Halt;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -18,18 +19,22 @@ final class LookBack {
     private final TopicAdmin admin;
     private final BatchFetcher fetcher;
     private final DatabaseTransactions transactions;
-    private final long begunAtMillis;
+    private final ToLongFunction<TopicPartition> expirableUpToMillis;
     /** By partition, the first offset that has been counted. */
     private final Map<TopicPartition, Long> counted = new HashMap<>();
     /** By topic, a time from which on all has been counted. */
     private final Map<String, Long> countedSince = new HashMap<>();
 
-    /** @param begunAtMillis when a topic was last read from its beginning. What was sent since has not expired unread. */
-    LookBack(TopicAdmin admin, BatchFetcher fetcher, DatabaseTransactions transactions, long begunAtMillis) {
+    /** @param expirableUpToMillis by partition, a time after which nothing was sent whose expiry would excuse a change */
+    LookBack(
+            TopicAdmin admin,
+            BatchFetcher fetcher,
+            DatabaseTransactions transactions,
+            ToLongFunction<TopicPartition> expirableUpToMillis) {
         this.admin = admin;
         this.fetcher = fetcher;
         this.transactions = transactions;
-        this.begunAtMillis = begunAtMillis;
+        this.expirableUpToMillis = expirableUpToMillis;
     }
 
     /** Only the first offset that is given for a partition counts. */
@@ -78,7 +83,9 @@ final class LookBack {
             Optional<TopicAdmin.Sent> first = Optional.ofNullable(oldest.get(partition));
             if (first.map(TopicAdmin.Sent::offset).orElse(start) > 0) {
                 long upTo = first.map(TopicAdmin.Sent::millis).orElse(Long.MAX_VALUE);
-                transactions.ends().noteRemoval(partition.topic(), Math.min(upTo, begunAtMillis));
+                transactions
+                        .ends()
+                        .noteRemoval(partition.topic(), Math.min(upTo, expirableUpToMillis.applyAsLong(partition)));
             }
         });
     }

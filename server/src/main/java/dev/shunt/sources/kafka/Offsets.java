@@ -17,6 +17,7 @@ record Offsets(Map<Integer, Topic> tables) {
      * @param leaderEpochs by partition, that of the last batch that was read, by which Kafka can tell if a new leader lacks it
      * @param begunAtMillis when it was last read from its beginning
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
+     * @param lastSentMillis by partition, when the last record that was read had been sent, or else when reading it began
      */
     record Topic(
             String name,
@@ -24,10 +25,12 @@ record Offsets(Map<Integer, Topic> tables) {
             Map<Integer, Long> next,
             Map<Integer, Integer> leaderEpochs,
             long begunAtMillis,
-            @Since(2) Optional<Map<Integer, List<Long>>> landed) {
+            @Since(2) Optional<Map<Integer, List<Long>>> landed,
+            @Since(2) Optional<Map<Integer, Long>> lastSentMillis) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());
+            lastSentMillis = Objects.requireNonNullElse(lastSentMillis, Optional.empty());
         }
 
         OffsetSet landedIn(int partition) {
@@ -36,7 +39,8 @@ record Offsets(Map<Integer, Topic> tables) {
         }
 
         static Topic unread(String name, String id) {
-            return new Topic(name, id, Map.of(), Map.of(), System.currentTimeMillis(), Optional.empty());
+            return new Topic(
+                    name, id, Map.of(), Map.of(), System.currentTimeMillis(), Optional.empty(), Optional.empty());
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -37,13 +38,17 @@ final class Scout {
     private Optional<Round> round = Optional.empty();
     private boolean busy;
 
-    /** {@code begunAtMillis} is as for {@link LookBack}. */
-    Scout(TopicAdmin admin, BatchFetcher fetcher, Optional<DatabaseTransactions> database, long begunAtMillis) {
+    /** {@code expirableUpToMillis} is as for {@link LookBack}. */
+    Scout(
+            TopicAdmin admin,
+            BatchFetcher fetcher,
+            Optional<DatabaseTransactions> database,
+            ToLongFunction<TopicPartition> expirableUpToMillis) {
         this.admin = admin;
         this.fetcher = fetcher;
         this.database = database;
         boundaries = new Boundaries(admin, fetcher, SETTLE);
-        lookBack = database.map(transactions -> new LookBack(admin, fetcher, transactions, begunAtMillis));
+        lookBack = database.map(transactions -> new LookBack(admin, fetcher, transactions, expirableUpToMillis));
     }
 
     /** Whether the last step has read something, and has more to read. */

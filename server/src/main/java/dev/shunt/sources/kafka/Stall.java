@@ -16,6 +16,7 @@ final class Stall {
     private long oldestSinceMillis;
     private boolean isOverflowing;
     private boolean holdsEverything;
+    private boolean hasHeldSinceLastCut;
     /** Present once the stall that overflowed has ended. Its partition is catching up with what had been sent by then. */
     private Optional<Long> catchingUpToMillis = Optional.empty();
 
@@ -45,13 +46,12 @@ final class Stall {
      * @param isAnyDisplaced whether a part of one of them would land with any cut
      */
     void update(Map<String, Long> awaited, boolean isAnyDisplaced, long nowMillis) {
-        boolean wasHolding = holdsEverything;
         if (oldest.filter(awaited::containsKey).isEmpty()) {
             oldest = awaited.entrySet().stream()
                     .min(Map.Entry.comparingByValue())
                     .map(Map.Entry::getKey);
             oldestSinceMillis = nowMillis;
-            if (wasHolding) {
+            if (holdsEverything) {
                 catchingUpToMillis = catchingUpToMillis
                         .or(() -> awaited.values().stream().max(Long::compare))
                         .filter(upTo -> awaited.values().stream().anyMatch(sent -> sent <= upTo));
@@ -59,15 +59,13 @@ final class Stall {
             }
         }
         // One cut follows each hold if it can, or a source that is always full would never land anything.
-        holdsEverything |= isAnyDisplaced || (!wasHolding && isOverflowing && oldest.isPresent());
+        holdsEverything |= isAnyDisplaced || (!hasHeldSinceLastCut && isOverflowing && oldest.isPresent());
+        hasHeldSinceLastCut |= holdsEverything;
     }
 
     /** Says that a cut has been made, in which all that was forgotten lands. */
     void drain() {
         isOverflowing = false;
-    }
-
-    boolean isOverflowing() {
-        return isOverflowing;
+        hasHeldSinceLastCut = false;
     }
 }

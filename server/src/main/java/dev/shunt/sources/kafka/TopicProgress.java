@@ -23,6 +23,8 @@ final class TopicProgress {
     private final RowIds rowIds;
     private final Map<Integer, Long> next;
     private final Map<Integer, Integer> leaderEpochs;
+    /** See {@link Offsets.Topic#lastSentMillis}. */
+    private final Map<Integer, Long> lastSentMillis;
     /** See {@link Offsets.Topic#landed}. */
     private final Map<Integer, List<Long>> withGaps;
     /** For the partitions that are being read up to a cut. Meanwhile {@link #next} only says how far that has got. */
@@ -49,6 +51,7 @@ final class TopicProgress {
         rowIds = new RowIds(start);
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
+        lastSentMillis = new TreeMap<>(start.lastSentMillis().orElse(Map.of()));
         withGaps = new TreeMap<>(start.landed().orElse(Map.of()));
     }
 
@@ -63,7 +66,8 @@ final class TopicProgress {
                 new TreeMap<>(next),
                 new TreeMap<>(leaderEpochs),
                 start.begunAtMillis(),
-                hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty());
+                hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty(),
+                lastSentMillis.isEmpty() ? Optional.empty() : Optional.of(new TreeMap<>(lastSentMillis)));
     }
 
     void finishReplay() {
@@ -79,6 +83,7 @@ final class TopicProgress {
     }
 
     void beginAt(int partition, long offset) {
+        lastSentMillis.put(partition, start.begunAtMillis());
         next.put(partition, offset);
     }
 
@@ -129,6 +134,7 @@ final class TopicProgress {
             apply(record, sink).ifPresent(why -> reject(record, why, sink));
         }
         next.put(record.partition(), record.offset() + 1);
+        lastSentMillis.put(record.partition(), record.timestamp());
     }
 
     private long endOf(int partition) {

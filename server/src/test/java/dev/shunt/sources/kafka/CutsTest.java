@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ class CutsTest {
     private static final long NOW = 1_000_000_000;
     private static final long LATE = NOW + AnnouncedEnds.PATIENCE.toMillis() + 1;
     private static final long HOUR = 3_600_000;
+    private static final int FEW_RUNS = 1_024;
     private static final long PRODUCER = 7;
     private static final String ANNOUNCED =
             "{\"op\":\"c\",\"source\":{\"name\":\"shop\",\"txId\":1},\"transaction\":{}}";
@@ -33,7 +35,7 @@ class CutsTest {
     private static final short NEXT_EPOCH = 4;
 
     private final ProducerTransactions kafka = new ProducerTransactions();
-    private final DatabaseTransactions debezium = new DatabaseTransactions(false);
+    private DatabaseTransactions debezium = new DatabaseTransactions(false);
 
     @Test
     void oneThatEndedAfterTheMomentWaitsAsItsOtherRecordsMayBeUnread() {
@@ -164,12 +166,12 @@ class CutsTest {
     @Test
     void changesThatKafkaMayHaveRemovedAreAwaitedForAMinute() {
         announce();
-        debezium.ends().begin("shop", NOW);
+        debezium.ends().begin("shop", "0:1", NOW);
         debezium.noteCompaction("t", batchAt(5, ANNOUNCED), 4);
         assertThat(holdsOneOfTwoChanges(0, NOW, NOW)).isTrue();
         assertThat(heldAt(LATE)).isEmpty();
 
-        debezium.ends().begin("shop", LATE);
+        debezium.ends().begin("shop", "1:1", LATE);
         assertThat(holdsOneOfTwoChanges(1, LATE, LATE + HOUR))
                 .as("it began after the removal")
                 .isTrue();
@@ -186,6 +188,19 @@ class CutsTest {
     }
 
     @Test
+    void aChangeThatIsSentAgainDoesNotStandInForOneThatHasStalled() {
+        String change = ANNOUNCED.replace("{}", "{\"total_order\":%d}");
+        announce();
+        debezium.add(LEFT, batchAt(0, change.formatted(1)), 0);
+        debezium.add(LEFT, batchAt(1, change.formatted(1)), 1);
+        debezium.ends().add("shop", "1:1", Map.of("t", 2L), NOW);
+        assertThat(heldAt(NOW)).isEqualTo(Map.of(LEFT, 0L));
+
+        debezium.add(RIGHT, batchAt(0, change.formatted(2)), 0);
+        assertThat(heldAt(NOW)).isEmpty();
+    }
+
+    @Test
     void aConnectorThatNoLongerAnnouncesEndsIsNotAwaited() {
         announce();
         debezium.add(LEFT, batchAt(0, ANNOUNCED.replace("{}", "null")), 0);
@@ -196,6 +211,7 @@ class CutsTest {
     @ParameterizedTest
     @ValueSource(ints = {2_000, 3 * AnnouncedEnds.MOST_COUNTED})
     void nothingLandsOfMoreTransactionsThanMemoryHoldsUntilTheirPartitionHasCaughtUp(int piledUp) {
+        debezium = new DatabaseTransactions(false, FEW_RUNS);
         announce();
         IntStream.range(2, 128).forEach(number -> debezium.add(new TopicPartition("idle", number), 0, "other 1"));
         debezium.firstUnfinished(settledAt(1), Map.of());
@@ -219,7 +235,7 @@ class CutsTest {
         for (int id = 1; id <= 2 * AnnouncedEnds.MOST_COUNTED; id++) {
             send(LEFT, id, "shop " + id, NOW - HOUR + id);
         }
-        debezium.ends().begin("shop", NOW);
+        debezium.ends().begin("shop", "0:1", NOW);
         debezium.ends().add("shop", "0:1", Map.of("t", 2L), NOW);
 
         assertThat(heldAfter(2 * AnnouncedEnds.MOST_COUNTED)).containsEntry(RIGHT, 0L);
@@ -227,6 +243,7 @@ class CutsTest {
 
     @Test
     void theOldestOfALongBacklogDoNotLandBeforeTheirChangesInAQuietPartition() {
+        debezium = new DatabaseTransactions(false, FEW_RUNS);
         debezium.add(RIGHT, 0, "shop 0");
         IntStream.range(0, 100_000).forEach(id -> debezium.add(LEFT, id, "shop " + id));
 
@@ -310,6 +327,7 @@ class CutsTest {
 
     @Test
     void changesThatALongBacklogHasPushedOutOfMemoryAreNotAwaited() {
+        debezium = new DatabaseTransactions(false, FEW_RUNS);
         announce();
         int partitions = 128;
         for (int number = 1; number < partitions; number++) {
@@ -354,7 +372,7 @@ class CutsTest {
 
     private void send(TopicPartition partition, long offset, String transaction, long millis) {
         debezium.add(partition, offset, transaction);
-        debezium.ends().count(transaction, partition.topic(), millis);
+        debezium.ends().count(transaction, partition.topic(), OptionalLong.empty(), millis);
     }
 
     private static RecordBatch batchAt(long offset, String value) {
