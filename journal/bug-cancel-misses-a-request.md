@@ -17,6 +17,9 @@ so that the history and a command that still waits both tell of a cancel. Reques
 the new table with its rows. Now a request waits for its author's earlier ones, and one that is overtaken keeps the edits of its first plan. And `cancel` missed a request that had `--author`.
 It takes nobody else's without a number, but now waits for that planning, and names the migration.
 
+**A bug of those waits,** which the next tester found: a folder without a base was compared with the graph that was live after its wait, and so dropped a table that a colleague had made meanwhile.
+`Arrival` refuses it if it would change a definition that somebody else has changed since it came.
+
 **Test.** `UnansweredRequestsTest`.
 
 **Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning, and one author's applies are planned one at a time. On a coordinator of an earlier release `cancel` is as before.

@@ -69,6 +69,10 @@ public record SourceSpec(
             Optional<String> propertiesFile,
             Optional<Decimals> decimals,
             Optional<Timestamps> timestamps,
+            // Keeps a source going whose changes are dropped on their way; there is no gain to measure. Off, as a
+            // transaction
+            // then lands in parts if a partition stalls. Turn it on behind a Filter transformation. See
+            // journal/bug-kafka-transactions-in-parts.md.
             @Since(2) Optional<Boolean> filtered) {
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");

@@ -70,6 +70,18 @@ class UnansweredRequestsTest {
         assertThat(cluster.state().journal().live().views()).containsKey("extra");
     }
 
+    @Test
+    void norDoesOneThatWaitsUndoIt() {
+        slowDownPlanning();
+        var _ = beginAndStopInPlanning();
+        var waiting = cluster.operator.offerPlain("ann");
+        rehearsal.world.runFor(Duration.ofMillis(100));
+        rehearsal.await(cluster.operator.offerInAView("extra", "SELECT * FROM orders", PLAIN, "bob"));
+
+        assertThat(rehearsal.await(waiting).problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("extra", "by bob"));
+    }
+
     /** The later one may take it back, and can be told so only once it is in the journal. */
     @Test
     void noRequestOvertakesAnEarlierOneOfItsAuthor() {

@@ -92,24 +92,26 @@ public final class MigrationIntake {
     private CompletableFuture<ApplyReply> decide(ApplyRequest request, String fingerprint) {
         CompletableFuture<Void> earlier = underWay.allAnswered();
         boolean isFirst = earlier.isDone();
+        var arrival = Arrival.of(request, term.state().journal());
         return underWay.answeredOf(request.author())
-                .thenComposeAsync(_ -> judge(request, fingerprint), term.loop())
+                .thenComposeAsync(_ -> judge(arrival, fingerprint), term.loop())
                 .thenComposeAsync(
                         reply -> isFirst || !reply.equals(ApplyReply.NOTHING_TO_DO)
                                 ? CompletableFuture.completedFuture(reply)
-                                : earlier.thenComposeAsync(_ -> judge(request, fingerprint), term.loop()),
+                                : earlier.thenComposeAsync(_ -> judge(arrival, fingerprint), term.loop()),
                         term.loop());
     }
 
     /** Like one that is queued, a whole folder that is overtaken keeps its edits, and so spares what was made meanwhile. */
-    private CompletableFuture<ApplyReply> judge(ApplyRequest request, String fingerprint) {
-        var plan = new AtomicReference<>(request.plan());
-        return starter.untilDecided(() -> attempt(request, plan, fingerprint));
+    private CompletableFuture<ApplyReply> judge(Arrival arrival, String fingerprint) {
+        var plan = new AtomicReference<>(arrival.request().plan());
+        return starter.untilDecided(() -> attempt(arrival, plan, fingerprint));
     }
 
     /** Empty if the journal has moved on meanwhile. If the step took effect, the next attempt finds its migration. */
     private CompletableFuture<Optional<ApplyReply>> attempt(
-            ApplyRequest request, AtomicReference<MigrationApi.PlanRequest> plan, String fingerprint) {
+            Arrival arrival, AtomicReference<MigrationApi.PlanRequest> plan, String fingerprint) {
+        ApplyRequest request = arrival.request();
         Journal journal = term.state().journal();
         Optional<ApplyReply> answer = find(request, fingerprint, journal).or(() -> staleGraph(request, journal));
         if (answer.isPresent()) {
@@ -127,7 +129,7 @@ public final class MigrationIntake {
                     return admission;
                 })
                 .thenComposeAsync(
-                        admission -> switch (unlessUnintended(admission, request, journal)) {
+                        admission -> switch (unlessUnintended(admission, arrival, journal)) {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
                             case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
                             case Admission.Admitted(PlannedChange planned, Forecast _)
@@ -140,8 +142,10 @@ public final class MigrationIntake {
                         term.loop());
     }
 
-    private static Admission unlessUnintended(Admission admission, ApplyRequest request, Journal journal) {
-        Optional<String> why = plannedIn(admission).flatMap(planned -> whyUnintended(request, planned, journal));
+    private static Admission unlessUnintended(Admission admission, Arrival arrival, Journal journal) {
+        Optional<String> why = plannedIn(admission)
+                .flatMap(planned -> arrival.refusalOf(planned.edits(), journal)
+                        .or(() -> whyUnintended(arrival.request(), planned, journal)));
         return why.isPresent() ? new Admission.Refused(new Problem(Problem.Kind.REFUSED, why.get())) : admission;
     }
 

@@ -121,6 +121,12 @@ public final class Operator {
         return apply(ApplyRequest.of(plan, audit.requestingNothing(), author));
     }
 
+    /** Applies the plain graph as a whole folder. It may be refused, and is not followed. */
+    public CompletableFuture<ApplyReply> offerPlain(String author) {
+        var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, true, Optional.empty()));
+        return apply(ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), author));
+    }
+
     /** Edits nothing, and so at most builds views again that are set aside. */
     public CompletableFuture<ApplyReply> applyUnchanged() {
         return applyUnchanged(new PlanOptions(false, false, false, Optional.empty()));
