@@ -14,6 +14,9 @@ would be dropped first. It applies where a running or queued migration, not a ho
 A folder without a base that has other edits still keeps what other authors make live meanwhile, as [teams](../docs/teams.md) says.
 At first it also kept its own author's edits of views, so a pipeline that deployed a commit, and then its revert with one more change, was left with the first.
 
+A tester later found one more way: the folder went back to an edit that was still running, with a later one queued behind it. It attached to the first, and exited with 0.
+That is refused too (`goingBackToAnUnfinishedEditIsRefusedWhileALaterOneIsQueued`).
+
 **Test.** `SecondThoughtsIT.takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt` and `takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo`.
 
 **Cost.** A folder without a base gets exit 3, and not "No changes", while anybody's migration runs. It also does while it lacks an unfinished edit

@@ -200,6 +200,19 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void goingBackToAnUnfinishedEditIsRefusedWhileALaterOneIsQueued() {
+        apply(orders(", note TEXT", 0), LOSSY);
+        apply(orders(", note TEXT", 1), HOLD);
+        PlanRequest first = request(orders(", note TEXT", 2), LOSSY);
+        long earlier = begin(first, "ann").id();
+        long later = begin(request(orders("", 3), LOSSY), "ann").id();
+
+        assertThat(send(first, "ann").problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("shunt cancel " + later));
+        assertThat(begin(first, "bob").id()).isEqualTo(earlier);
+    }
+
+    @Test
     void takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo() {
         String good = orders("", 0);
         apply(good, LOSSY);

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,10 @@ public final class MigrationIntake {
         }
         Journal journal = term.state().journal();
         String fingerprint = fingerprintOf(request);
-        Optional<ApplyReply> known = find(request, fingerprint, journal);
+        // An earlier request of its author's may yet be queued behind the migration that this one would attach to.
+        Optional<ApplyReply> known = underWay.answeredOf(request.author()).isDone()
+                ? find(request, fingerprint, journal)
+                : findByToken(request, journal);
         RequestFence fence = migrations.fence();
         if (known.isEmpty()
                 && request.after().isPresent()
@@ -247,23 +251,31 @@ public final class MigrationIntake {
 
     /** The migration that this very request started, or an unfinished one with the same definitions. */
     private Optional<ApplyReply> find(ApplyRequest request, String fingerprint, Journal journal) {
+        return findByToken(request, journal)
+                .or(() -> unfinished(journal).entrySet().stream()
+                        .filter(each -> each.getValue().fingerprint().equals(fingerprint))
+                        .map(each -> attach(request, each.getKey(), each.getValue(), journal))
+                        .findFirst());
+    }
+
+    private Optional<ApplyReply> findByToken(ApplyRequest request, Journal journal) {
+        return journal.history().entries().stream()
+                .filter(ended -> ended.token().equals(request.token()))
+                .map(ended -> ApplyReply.of(ended.report()))
+                .findFirst()
+                .or(() -> unfinished(journal).entrySet().stream()
+                        .filter(each -> each.getValue().token().equals(request.token()))
+                        .map(each -> ApplyReply.of(migrations.report(each.getKey())))
+                        .findFirst());
+    }
+
+    private static Map<Long, Submission> unfinished(Journal journal) {
         var unfinished = new LinkedHashMap<Long, Submission>();
         journal.running()
                 .forEach(each ->
                         unfinished.put(each.migration().id(), each.migration().submission()));
         journal.queue().entries().forEach(each -> unfinished.put(each.id(), each.submission()));
-        return journal.history().entries().stream()
-                .filter(ended -> ended.token().equals(request.token()))
-                .map(ended -> ApplyReply.of(ended.report()))
-                .findFirst()
-                .or(() -> unfinished.entrySet().stream()
-                        .filter(each -> each.getValue().token().equals(request.token()))
-                        .map(each -> ApplyReply.of(migrations.report(each.getKey())))
-                        .findFirst())
-                .or(() -> unfinished.entrySet().stream()
-                        .filter(each -> each.getValue().fingerprint().equals(fingerprint))
-                        .map(each -> attach(request, each.getKey(), each.getValue(), journal))
-                        .findFirst());
+        return unfinished;
     }
 
     /** A request to hold must not end up live, and one to go live must not wait for a promotion that may never come. */
@@ -271,7 +283,9 @@ public final class MigrationIntake {
         boolean awaitsPromotion = other.hold()
                 && journal.running(id).filter(RunningMigration::swapped).isEmpty();
         if (awaitsPromotion == request.plan().options().hold()) {
-            return ApplyReply.of(migrations.report(id));
+            return Retractions.refusalToAttach(request, id, journal)
+                    .map(why -> refusal("%s", why))
+                    .orElseGet(() -> ApplyReply.of(migrations.report(id)));
         }
         return refusal(
                 "Migration %d by %s is running with the same definitions%s",

@@ -31,10 +31,35 @@ final class Retractions {
                 .flatMap(other -> other.edits().stream()
                         .filter(edit -> !edited.contains(edit.name()))
                         .filter(takenBackBy(request, planned, other))
-                        .map(edit -> ("Migration %d by %s is running or queued, and will change %s to something else."
-                                        + " Nothing was changed. Stop it with shunt cancel %1$d, or wait for it, and apply again.")
-                                .formatted(other.id(), other.submission().author(), edit.name())))
+                        .map(edit -> inWords(other, edit)))
                 .findFirst();
+    }
+
+    /** For a request that would attach to a migration, and so takes back what its folder has sent since. */
+    static Optional<String> refusalToAttach(ApplyRequest request, long migration, Journal journal) {
+        List<Unfinished> later = Unfinished.in(journal)
+                .filter(other -> other.id() > migration && !other.submission().hold())
+                .filter(other -> request.plan()
+                        .edits()
+                        .map(edits -> edits.ownMigrations().contains(other.id()))
+                        .orElseGet(
+                                () -> request.author().equals(other.submission().author())))
+                .toList();
+        if (later.isEmpty()) {
+            return Optional.empty();
+        }
+        var folder = new GraphText(request.plan().sources());
+        return later.stream()
+                .flatMap(other -> other.edits().stream()
+                        .filter(edit -> !folder.sqlOf(edit.name()).equals(edit.sqlAfter()))
+                        .map(edit -> inWords(other, edit)))
+                .findFirst();
+    }
+
+    private static String inWords(Unfinished other, DefinitionEdit edit) {
+        return ("Migration %d by %s is running or queued, and will change %s to something else."
+                        + " Nothing was changed. Stop it with shunt cancel %1$d, or wait for it, and apply again.")
+                .formatted(other.id(), other.submission().author(), edit.name());
     }
 
     private static Predicate<DefinitionEdit> takenBackBy(
