@@ -10,9 +10,22 @@ partition's stable end at that time, a change that leaves out a value is unreada
 
 **Test.** `KafkaGapsIT.aLargeValueIsNotTakenFromARowThatMissedAChangeToCompaction`.
 
-**Cost.** A source that falls behind compaction rejects such changes, or stops at the first, though most would have been right.
+**Cost.** A source that falls behind compaction rejects such changes, or stops at the first, though most would have been right. After 500 such rejects it
+rejects every change of the table that leaves out a value. A reset ends that only once the origin has sent those rows whole.
+
+## What a tester of the fix found
+| How it showed | Cause | Fix |
+|---|---|---|
+| A source that kept up stopped | It reads a second behind its scout, and compaction fell into that second | The newest 16 MiB that the scout has read of such topics are kept, and fill the hole (`ScoutedRecords`) |
+| The old value stayed, after a crash just as the source began to stream | That the topic had been read to its end was committed up to 5 s later | It is committed before the source says `streaming` |
+| The old value stayed, when a topic with `compact,delete` was read again | Such a table is not emptied, so its old row supplied the value | The record is unreadable, as with `compact` |
+
+`KafkaGapsIT` has each. They cost that memory, and the rejects.
 
 ## What is left
 The rule is not applied while a topic is read from its beginning. Nearly every compacted topic has holes then, and all its recent changes that leave out a value would be
 refused. Those holes are harmless unless they were made after the row was read. Telling that needs the offset of each row's last record, or a search of the
 partition for its key. Neither was built. `KafkaGapsIT.norIsItInATopicsFirstReading` shows the case.
+
+Nor is it applied to records that have expired. After a reset, the old row supplies a value though a lost change may have set it. To refuse would reject the updates of every row
+that is older than its topic, at each reset. And one removed record has the changes of all rows rejected, as the log does not say whose it was. `KafkaGapsIT` shows both.

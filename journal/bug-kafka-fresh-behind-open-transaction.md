@@ -11,3 +11,8 @@ holds nothing up is no lag.
 **Test.** `KafkaGapsIT.whatIsCommittedBehindAnOpenTransactionCountsAsLagAndItsOwnRecordsDoNot`.
 
 **Cost.** One more request a second for a source that has met no transaction. Aborted records behind an open transaction count as lag too.
+
+## The fix stopped a source over another topic
+A tester of the fix left a transaction open for longer than another topic's `delete.retention.ms`. The source was now that far behind, and took that topic's next marker for a
+removed deletion. It now stops only if the batches show that compaction has been there, which costs a second fetch while it is that far behind.
+`KafkaGapsIT.aMarkerIsNotTakenForADeletionWhileAnotherTopicIsHeldUp`.

@@ -12,5 +12,15 @@ value is still right, so the record is rejected and the row stays.
 
 **Tests.** Three in `KafkaGapsIT`, and `PostgresSourceTest.aRowThatIsRejectedInANewCopyStaysAsItWas`.
 
-**Cost.** A lookup for each such record or reject. A PostgreSQL table with 500 rows that have become unreadable, and stay so, is copied
-again whenever an update leaves out a large value. It used to lose them at the first such copy.
+**Cost.** A lookup for each such record or reject.
+
+## Two bugs of that fix
+A tester of the fix found both.
+- A row was deleted, its next record was rejected, and a new reading put the old row back. `Replay` took the deletion for its own emptying of the table. It now counts
+  the key's changes. `KafkaGapsIT.aNewColumnDoesNotBringBackADeletedRowWhoseNextRecordIsRejected`.
+- With 500 rows that stayed unreadable, a PostgreSQL table was copied for each update that left out a large value. The copy that was to clear the stale rows marked them again.
+  A copy has the whole row, so it now marks only one that differs in a column of varying length. No other can be left out. `PostgresSourceTest.manyRowsThatStayUnreadableCostOneCopy`.
+
+## What is left
+If 500 rows stay unreadable and do differ in such a column, each of those updates still costs a copy, and its rejects. The stale rows are written with every commit, so their
+number is bounded. To drop the rows, as before, or not to mark them, would end the copies and make the table wrong. `PostgresSourceTest` shows it.

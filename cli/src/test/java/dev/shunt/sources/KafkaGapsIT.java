@@ -10,6 +10,7 @@ import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
@@ -36,6 +37,14 @@ class KafkaGapsIT {
             CREATE TABLE renewed (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE outrun (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE halted (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE expiring (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE expired (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE young (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE scouted (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE blocked (id INT PRIMARY KEY);
+            CREATE TABLE marked (id INT PRIMARY KEY);
+            CREATE TABLE reborn (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE kept (id INT PRIMARY KEY);
             CREATE TABLE returning_later (id INT PRIMARY KEY);
             CREATE TABLE held (id INT PRIMARY KEY);
@@ -79,6 +88,20 @@ class KafkaGapsIT {
 
         edit("widened (id INT PRIMARY KEY, v INT, body TEXT", ", w INT DEFAULT 0");
         rig.awaitRows("SELECT * FROM widened ORDER BY id", "1 2 large 5", "2 1 readable 0", "3 1 last 5");
+    }
+
+    @Test
+    void aNewColumnDoesNotBringBackADeletedRowWhoseNextRecordIsRejected() throws Exception {
+        createWhole("reborn");
+        landFirstRowAndStop("reborn");
+        send("reborn", "1", null);
+        change("reborn", 1, "1.5", "unreadable");
+        change("reborn", 3, "1", "last");
+
+        edit("reborn (id INT PRIMARY KEY, v INT, body TEXT", ", w INT");
+        follow("reborn", Format.DEBEZIUM);
+        rig.awaitRows("SELECT id FROM reborn WHERE id = 3", "3");
+        assertThat(rig.query("SELECT id FROM reborn WHERE id = 1")).isEmpty();
     }
 
     @Test
@@ -156,14 +179,115 @@ class KafkaGapsIT {
     }
 
     @Test
+    void norIsItIfTheSourceEndedAsSoonAsItStreamed() throws Exception {
+        createWhole("young");
+        landFirstRowAndStop("young");
+        replaceLargeValueAndLeaveItOut("young");
+        compact("young", "1");
+
+        follow("young", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("young")).isEqualTo("1 1 old");
+    }
+
+    @Test
+    void norIsItWhenATopicThatAlsoExpiresIsReadAgain() throws Exception {
+        broker.createTopic("expiring", 1, Map.of("cleanup.policy", "compact,delete"));
+        landFirstRowAndStop("expiring");
+        replaceLargeValueAndLeaveItOut("expiring");
+        broker.configure("expiring", Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        awaitOneRecordEach("expiring", "1");
+
+        edit("expiring (id INT PRIMARY KEY, v INT, body TEXT", ", w INT DEFAULT 0");
+        follow("expiring", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("expiring")).isEqualTo("1 1 old 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a reset, a large value is taken from a row that missed a change which has expired",
+            withExceptions = AssertionError.class)
+    void norIsItAfterAResetOverRecordsThatHaveExpired() throws Exception {
+        broker.createTopic("expired", 1);
+        landFirstRowAndStop("expired");
+        replaceLargeValueAndLeaveItOut("expired");
+        broker.deleteRecordsBefore("expired", 2);
+
+        follow("expired", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "no longer has the offsets");
+        rig.admin.resetSource("source");
+        assertThat(firstRowOnceAllIsRead("expired")).isEqualTo("1 1 old");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A record that is compacted unread has the changes of other rows rejected, if they leave out a value",
+            withExceptions = AssertionError.class)
+    void aRowThatCompactionTookNothingFromKeepsItsLargeValue() throws Exception {
+        createWhole("suspected");
+        landFirstRowAndStop("suspected");
+        change("suspected", 2, "1", "replaced");
+        change("suspected", 2, "2", "other");
+        change("suspected", 1, "2", LEFT_OUT);
+        change("suspected", 3, "1", "last");
+        compact("suspected", "2");
+
+        follow("suspected", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("suspected")).isEqualTo("1 2 old");
+    }
+
+    @Test
+    void whatIsCompactedWhileItWaitsForItsTransactionIsNotMissed() throws Exception {
+        String change = """
+                {"op":"u","source":{"name":"yard","txId":7},"transaction":{},"after":{"id":1,"v":%d,"body":"%s"}}""";
+        long anHourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+        createWhole("scouted");
+        broker.createTopic("yard.transaction", 1);
+        for (String value : List.of(change.formatted(1, "large"), change.formatted(2, LEFT_OUT))) {
+            producer.send(new ProducerRecord<>("scouted", 0, anHourAgo, "1", value))
+                    .get();
+        }
+        follow("scouted", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "lacks its end");
+        compact("scouted", "1");
+
+        send("yard.transaction", null, "{\"status\":\"END\",\"id\":\"7:600\"}");
+        rig.awaitRows("TABLE scouted", "1 2 large");
+    }
+
+    @Test
+    void aMarkerIsNotTakenForADeletionWhileAnotherTopicIsHeldUp() throws Exception {
+        broker.createTopic("blocked", 1);
+        broker.createTopic("marked", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "1000"));
+        try (Producer<String, String> slow =
+                        broker.producer(Map.of("transactional.id", "blocking", "transaction.timeout.ms", 600_000));
+                Producer<String, String> quick = broker.producer(Map.of("transactional.id", "marking"))) {
+            slow.initTransactions();
+            quick.initTransactions();
+            slow.beginTransaction();
+            slow.send(new ProducerRecord<>("blocked", "{\"id\": 1}")).get();
+            send("blocked", null, "{\"id\": 2}");
+            rig.declare(Map.of("source", sourceOf("blocked", "marked")));
+            eventually(() -> assertThat(rig.status("source").lag()).contains(1L));
+            Thread.sleep(Duration.ofSeconds(2));
+
+            for (int id = 1; id <= 2; id++) {
+                quick.beginTransaction();
+                quick.send(new ProducerRecord<>("marked", "" + id, "{\"id\": %d}".formatted(id)))
+                        .get();
+                quick.commitTransaction();
+            }
+            rig.awaitRows("SELECT * FROM marked ORDER BY id", "1", "2");
+            slow.abortTransaction();
+        }
+        rig.awaitRows("TABLE blocked", "2");
+    }
+
+    @Test
     void aTableThatIsPutBackIsNotFollowedOverAGap() throws Exception {
         broker.createTopic("kept", 1);
         broker.createTopic("returning_later", 1);
-        var both = new SourceSpec(
-                Map.of("kept", "kept", "returning_later", "returning_later"),
-                Optional.empty(),
-                Optional.empty(),
-                SourceRig.topic(broker, "kept", Format.JSON, Optional.empty()).kafka());
+        SourceSpec both = sourceOf("kept", "returning_later");
         send("returning_later", "1", "{\"id\": 1}");
         rig.declare(Map.of("source", both));
         rig.awaitRows("TABLE returning_later", "1");
@@ -232,10 +356,42 @@ class KafkaGapsIT {
     /** Until one record is left of each of these keys. Only a segment that has been followed by another is compacted. */
     private static void compact(String topic, String... keys) throws Exception {
         broker.configure(topic, COMPACTED);
+        awaitOneRecordEach(topic, keys);
+    }
+
+    private static void awaitOneRecordEach(String topic, String... keys) {
         eventually(() -> {
             var _ = producer.send(new ProducerRecord<>(topic, "0", null));
             assertThat(broker.keys(topic)).containsOnlyOnce(keys);
         });
+    }
+
+    private static void landFirstRowAndStop(String topic) throws Exception {
+        change(topic, 1, "1", "old");
+        follow(topic, Format.DEBEZIUM);
+        rig.awaitRows("TABLE " + topic, "1 1 old");
+        rig.await("source", State.STREAMING, "");
+        rig.declare(Map.of());
+    }
+
+    private static void replaceLargeValueAndLeaveItOut(String topic) throws Exception {
+        change(topic, 1, "2", "new");
+        change(topic, 1, "3", LEFT_OUT);
+        change(topic, 3, "1", "last");
+    }
+
+    private static String firstRowOnceAllIsRead(String table) {
+        rig.awaitRows("SELECT id FROM %s WHERE id = 3".formatted(table), "3");
+        return String.join(
+                " ", rig.query("SELECT * FROM %s WHERE id = 1".formatted(table)).getFirst());
+    }
+
+    private static SourceSpec sourceOf(String first, String second) {
+        return new SourceSpec(
+                Map.of(first, first, second, second),
+                Optional.empty(),
+                Optional.empty(),
+                SourceRig.topic(broker, first, Format.JSON, Optional.empty()).kafka());
     }
 
     private static void edit(String columns, String more) {

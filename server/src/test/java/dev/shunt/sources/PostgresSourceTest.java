@@ -215,6 +215,36 @@ class PostgresSourceTest {
     }
 
     @Test
+    void manyRowsThatStayUnreadableCostOneCopy() throws SQLException {
+        assertThat(rejectsOfASecondUpdateAfter("v = 70000")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with 500 rows that are unreadable and have other large values, each partial update costs a copy",
+            withExceptions = AssertionError.class)
+    void soDoTheyIfTheirLargeValuesHaveChangedToo() throws SQLException {
+        assertThat(rejectsOfASecondUpdateAfter("v = 70000, note = 'b'")).isZero();
+    }
+
+    /** Each copy rejects the 600 rows again. */
+    private static int rejectsOfASecondUpdateAfter(String assignments) throws SQLException {
+        try (var server = new FollowedServer(
+                NOTES, LARGE_NOTES + "; INSERT INTO t SELECT i, 1, repeat('a', 3000) FROM generate_series(2, 601) i")) {
+            server.follow("t");
+            server.execute("UPDATE t SET %s WHERE id > 1".formatted(assignments));
+            server.catchUp();
+            server.execute("UPDATE t SET v = 2 WHERE id = 1");
+            eventually(() -> assertThat(server.rows("t")).anyMatch(row -> row.startsWith("1 2 a")));
+            int before = server.rows("rejects").size();
+
+            server.execute("UPDATE t SET v = 3 WHERE id = 1");
+            eventually(() -> assertThat(server.rows("t")).hasSize(601).anyMatch(row -> row.startsWith("1 3 a")));
+            return server.rows("rejects").size() - before;
+        }
+    }
+
+    @Test
     void tooManyStaleRowsToRememberAreCopiedAgainWhenOneIsNeeded() throws SQLException {
         try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
             server.follow("t");

@@ -26,6 +26,17 @@ public final class OwnRows {
         return version != null && Arrays.equals(rowKey(version), key) ? version.getValue() : null;
     }
 
+    /** Whether the key has been written or deleted more than so many times. */
+    public boolean isChangedMoreThan(byte[] key, int times) {
+        return Stream.iterate(
+                        versions.ceiling(entryKey(key, Long.MAX_VALUE)),
+                        version -> version != null && Arrays.equals(rowKey(version), key),
+                        version -> versions.ceiling(Arrays.copyOf(version.getKey(), version.getKey().length + 1)))
+                .skip(times)
+                .findFirst()
+                .isPresent();
+    }
+
     /** The keys and rows that were written and not deleted again. */
     public Stream<Map.Entry<byte[], byte[]>> rows(byte[] keyPrefix, long horizon) {
         return Stream.iterate(

@@ -26,6 +26,9 @@ final class Holes {
     private final Map<TopicPartition, Long> owed = new HashMap<>();
 
     private final Set<TopicPartition> lookedAt = new HashSet<>();
+    /** Those in which compaction has taken nothing from the rest of the last poll. */
+    private final Set<TopicPartition> whole = new HashSet<>();
+
     private Map<TopicPartition, OffsetAndMetadata> polled = Map.of();
 
     /** Compaction heeds no record beyond the {@code stableEnds}, where the first open transactions begin. */
@@ -38,6 +41,7 @@ final class Holes {
     void notePoll(Map<TopicPartition, OffsetAndMetadata> next) {
         polled = next;
         lookedAt.clear();
+        whole.clear();
     }
 
     void add(TopicPartition partition, long from, long to) {
@@ -63,9 +67,20 @@ final class Holes {
         return offset < owed.getOrDefault(partition, 0L);
     }
 
+    /** Whether compaction has made this hole, or a later one of the last poll. */
+    boolean isCompactedFrom(TopicPartition partition, long from, long to) {
+        long polledTo = polled.containsKey(partition) ? polled.get(partition).offset() : to;
+        if (!whole.contains(partition)
+                && compacted(Map.of(partition, from), Map.of(partition, Math.max(to, polledTo)))
+                        .isEmpty()) {
+            whole.add(partition);
+        }
+        return !whole.contains(partition);
+    }
+
     /** Looks into the new ones. */
     void look() {
-        Set<TopicPartition> compacted = compacted();
+        Set<TopicPartition> compacted = compacted(first, end);
         if (!compacted.isEmpty()) {
             owed.putAll(stableEnds.apply(compacted));
         }
@@ -84,20 +99,21 @@ final class Holes {
     }
 
     /** Markers and aborted records leave holes too, and only the batches tell those apart. */
-    private Set<TopicPartition> compacted() {
+    private Set<TopicPartition> compacted(Map<TopicPartition, Long> starts, Map<TopicPartition, Long> ends) {
+        var limits = new HashMap<>(ends);
         var found = new HashSet<TopicPartition>();
-        var expected = new HashMap<>(first);
+        var expected = new HashMap<>(starts);
         try {
-            fetcher.fetchAll(first, end, (partition, batch) -> {
+            fetcher.fetchAll(starts, limits, (partition, batch) -> {
                 long from = expected.put(partition, batch.nextOffset());
-                if (from < end.get(partition) && lacksRecords(batch, from)) {
+                if (from < limits.get(partition) && lacksRecords(batch, from)) {
                     found.add(partition);
                     // No more of it need be fetched.
-                    end.put(partition, from);
+                    limits.put(partition, from);
                 }
             });
         } catch (OffsetOutOfRangeException _) {
-            found.addAll(first.keySet());
+            found.addAll(starts.keySet());
         }
         return found;
     }

@@ -46,6 +46,7 @@ public final class KafkaReader {
     private final BatchFetcher fetcher;
     private final TransactionWatch watch;
     private final Holes holes;
+    private final ScoutedRecords scouted = new ScoutedRecords();
     private final Optional<DatabaseTransactions> debezium;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
@@ -154,7 +155,10 @@ public final class KafkaReader {
                         .formatted(target.name(), topic));
             }
         }
-        return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start, replay, holes);
+        if (debezium.isPresent() && cleanup.compacts()) {
+            scouted.keepThoseOf(topic);
+        }
+        return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start, replay, holes, scouted);
     }
 
     private boolean hasLostItsBeginning(String topic) {
@@ -179,7 +183,11 @@ public final class KafkaReader {
                 startScout();
             }
             sink.noteEnd(now, () -> committedLag(ends) == 0);
-            report(state(), assigned.size() + " partitions", committedLag(ends));
+            State state = state();
+            if (isFirstEndUncommitted()) {
+                commit();
+            }
+            report(state, assigned.size() + " partitions", committedLag(ends));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
                 poll();
@@ -210,6 +218,13 @@ public final class KafkaReader {
         return topics.values().stream().allMatch(topic -> topic.wasReadToItsEnd(sink))
                 ? State.STREAMING
                 : State.COPYING;
+    }
+
+    /** The next run looks for holes only in a topic that it knows to have been read to its end. */
+    private boolean isFirstEndUncommitted() {
+        return topics.values().stream()
+                .anyMatch(topic -> topic.wasReadToItsEnd(sink)
+                        && topic.offsets().begunAtMillis() > sink.record().currentAtMillis());
     }
 
     private void replay() {
@@ -319,6 +334,7 @@ public final class KafkaReader {
                 admin,
                 fetcher,
                 debezium,
+                scouted,
                 partition -> Math.min(begunAtMillis, lastSentMillis.getOrDefault(partition, Long.MAX_VALUE))));
     }
 
@@ -398,7 +414,7 @@ public final class KafkaReader {
             holes.look();
         }
         Offsets offsets = offsets();
-        if (!isHolding() && (!offsets.equals(committed) || sink.isTimeDue())) {
+        if (!isHolding() && (!offsets.equals(committed) || sink.isTimeDue() || isFirstEndUncommitted())) {
             // The consumer goes on into a new topic of the same name without a word.
             requireSameTopics();
             sink.commit(offsets);

@@ -17,6 +17,8 @@ final class Replay {
     private final Offsets.Topic before;
     private final List<String> added;
     private final boolean compacted;
+    /** Whether each old row was deleted before the first record. */
+    private final boolean isEmptied;
 
     /**
      * @param before how far the old rows had got, which is nowhere after a reset
@@ -27,6 +29,7 @@ final class Replay {
         this.before = before;
         this.added = added;
         compacted = cleanup.compacts();
+        isEmptied = cleanup.keepsEveryKey();
     }
 
     /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
@@ -47,15 +50,21 @@ final class Replay {
             throw new Unreadable(
                     "it leaves %s unchanged, but the topic no longer has its value".formatted(lacking.get()));
         }
+        if (compacted && !sink.hasWritten(target, row)) {
+            // The old row is still there if the topic's records also expire.
+            throw new Unreadable(
+                    "it leaves a large value unchanged, but compaction has removed the change that set it");
+        }
         return Optional.of(sink.current(target, row));
     }
 
-    /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further. */
+    /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further or deleted it. */
     void keepRowOf(ConsumerRecord<?, ?> record, Supplier<Object[]> keyRow, Sink sink) {
         try {
             Object[] key = keyRow.get();
-            if (!sink.hasWritten(target, key) || (hadLanded(record) && !sink.wasStale(target, key))) {
-                sink.keep(target, () -> key);
+            if (!sink.hasChangedMoreThan(target, key, isEmptied ? 1 : 0)
+                    || (hadLanded(record) && !sink.wasStale(target, key))) {
+                sink.keep(target, () -> key, _ -> true);
             }
         } catch (Unreadable _) {
             // No row has a key that is unreadable.

@@ -30,6 +30,7 @@ final class Scout {
     private final BatchFetcher fetcher;
     private final ProducerTransactions producers = new ProducerTransactions();
     private final Optional<DatabaseTransactions> database;
+    private final ScoutedRecords scouted;
     private final Boundaries boundaries;
     private final Optional<LookBack> lookBack;
     private final CutQueue cuts = new CutQueue();
@@ -43,10 +44,12 @@ final class Scout {
             TopicAdmin admin,
             BatchFetcher fetcher,
             Optional<DatabaseTransactions> database,
+            ScoutedRecords scouted,
             ToLongFunction<TopicPartition> expirableUpToMillis) {
         this.admin = admin;
         this.fetcher = fetcher;
         this.database = database;
+        this.scouted = scouted;
         boundaries = new Boundaries(admin, fetcher, SETTLE);
         lookBack = database.map(transactions -> new LookBack(admin, fetcher, transactions, expirableUpToMillis));
     }
@@ -159,6 +162,7 @@ final class Scout {
             producers.addRecords(partition, batch.producerId(), batch.producerEpoch(), from, batch.nextOffset());
         }
         database.ifPresent(transactions -> transactions.add(partition, batch, from));
+        scouted.add(partition, batch, from);
     }
 
     private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {

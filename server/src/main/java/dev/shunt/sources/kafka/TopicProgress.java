@@ -31,6 +31,7 @@ final class TopicProgress {
     private final Map<Integer, Aim> aims = new HashMap<>();
 
     private final Holes holes;
+    private final ScoutedRecords scouted;
     private Optional<Replay> replay;
 
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
@@ -41,7 +42,9 @@ final class TopicProgress {
             TopicAdmin.Cleanup cleanup,
             Offsets.Topic start,
             Optional<Replay> replay,
-            Holes holes) {
+            Holes holes,
+            ScoutedRecords scouted) {
+        this.scouted = scouted;
         this.replay = replay;
         this.holes = holes;
         this.target = target;
@@ -181,16 +184,18 @@ final class TopicProgress {
      */
     void skipTo(int partition, long reached, Optional<Integer> leaderEpoch, Sink sink) {
         long offset = Math.min(reached, endOf(partition));
+        scouted.between(start.name(), partition, next.get(partition), offset).forEach(removed -> take(removed, sink));
         long from = next.get(partition);
         if (offset > from && cleanup.tombstoneLife().isPresent()) {
             long behindMillis = System.currentTimeMillis() - Math.max(start.begunAtMillis(), sink.currentAtMillis());
-            if (behindMillis > cleanup.tombstoneLife().get().toMillis()) {
+            var place = new TopicPartition(start.name(), partition);
+            if (behindMillis > cleanup.tombstoneLife().get().toMillis() && holes.isCompactedFrom(place, from, offset)) {
                 throw Halt.stopped(("topic %s, partition %d has nothing at offsets %d to %d, and the source is further"
                                 + " behind than delete.retention.ms, so compaction may have removed deletions;"
                                 + " shunt reset-source reads the topic again")
                         .formatted(start.name(), partition, from, offset - 1));
             }
-            holes.add(new TopicPartition(start.name(), partition), from, offset);
+            holes.add(place, from, offset);
         }
         next.put(partition, offset);
         // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were

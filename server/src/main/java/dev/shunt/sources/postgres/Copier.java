@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -133,6 +134,7 @@ final class Copier {
     private void copy(Origin origin, Connection connection, long lsn) throws SQLException {
         Target target = origin.target();
         var layout = new RowLayout(target, origin.columns());
+        Set<String> largeColumns = origin.largeColumns(connection);
         CopyOut lines =
                 connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + origin.select() + ") TO STDOUT");
         long count = 0;
@@ -145,7 +147,7 @@ final class Copier {
                 String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
                 sink.reject(place, layout.describe("copy", tuple), why);
                 if (replaces) {
-                    sink.keep(target, () -> layout.key(tuple));
+                    sink.keep(target, () -> layout.key(tuple), old -> layout.differsIn(largeColumns, tuple, old));
                 }
             }
             if (!replaces) {

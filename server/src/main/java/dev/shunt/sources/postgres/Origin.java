@@ -2,6 +2,7 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +78,14 @@ record Origin(Target target, long oid, String name, List<String> columns, String
 
     Coverage.Reading read(OriginCatalog catalog, Coverage earlier) throws SQLException {
         return catalog.read(oid, name, earlier);
+    }
+
+    /** Only a value of varying length can be stored apart from its row, and so be left out of an update. */
+    Set<String> largeColumns(Connection connection) throws SQLException {
+        String sql = "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attlen < 0";
+        return Server.query(connection, sql, Long.toString(oid)).stream()
+                .map(column -> column[0])
+                .collect(Collectors.toSet());
     }
 
     static Halt lostColumn(String column, Target target) {

@@ -3,7 +3,10 @@ package dev.shunt.sources.postgres;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Matches the server's columns to a target's, by name. The target's others take their defaults. */
@@ -52,6 +55,21 @@ final class RowLayout {
             }
         }
         return row;
+    }
+
+    /** Whether a whole tuple has another value than the row in one of these columns, or one that is unreadable. */
+    boolean differsIn(Set<String> largeColumns, Tuple tuple, Object[] old) {
+        Object[] row = old.clone();
+        try {
+            for (int column = 0; column < places.length; column++) {
+                if (places[column] != ABSENT && largeColumns.contains(sent.get(places[column]))) {
+                    row[column] = target.parse(column, tuple.text(places[column]));
+                }
+            }
+            return !Arrays.equals(target.upsert(row).row(), target.upsert(old).row());
+        } catch (Unreadable _) {
+            return true;
+        }
     }
 
     /** A row with only its key filled in. */

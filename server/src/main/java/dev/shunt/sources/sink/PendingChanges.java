@@ -106,6 +106,13 @@ final class PendingChanges implements AutoCloseable {
                 .map(row -> new RowChange(change.table(), change.key(), row));
     }
 
+    /** Whether more than so many changes have the same key as this one. */
+    boolean hasMoreLike(RowChange change, int than) {
+        return all.changesOf(change.table())
+                .filter(own -> own.isChangedMoreThan(change.key(), than))
+                .isPresent();
+    }
+
     @Override
     public void close() {
         all.close();

@@ -164,6 +164,11 @@ public final class Sink implements AutoCloseable {
                 .isPresent();
     }
 
+    /** Whether the row with this one's key has been written or deleted more than so many times since the last commit. */
+    public boolean hasChangedMoreThan(Target target, Object[] keyRow, int times) {
+        return batch.hasMoreLike(target.delete(keyRow), times);
+    }
+
     /** The row with this one's key as of the last commit. */
     public Optional<Object[]> committedRow(Target target, Object[] keyRow) {
         try (RowCursor found = target.scanKeyOf(committed(), keyRow)) {
@@ -176,13 +181,19 @@ public final class Sink implements AutoCloseable {
         return record().staleRows().orElse(StaleRows.NONE).mayHold(target.delete(keyRow));
     }
 
-    /** Puts a row back as it was at the last commit, in a table that is being replaced, as its new version is rejected. */
-    public void keep(Target target, Supplier<Object[]> keyRow) {
+    /**
+     * Puts a row back as it was at the last commit, in a table that is being replaced, as its new version is rejected.
+     *
+     * @param isStale whether the old row may lack a large value of the new version
+     */
+    public void keep(Target target, Supplier<Object[]> keyRow, Predicate<Object[]> isStale) {
         try {
             RowChange key = target.delete(keyRow.get());
-            committedRow(target, keyRow.get()).map(target::upsert).ifPresent(row -> {
-                batch.repeat(() -> batch.add(row));
-                stale = stale.with(key);
+            committedRow(target, keyRow.get()).ifPresent(old -> {
+                batch.repeat(() -> batch.add(target.upsert(old)));
+                if (isStale.test(old)) {
+                    stale = stale.with(key);
+                }
             });
         } catch (Unreadable _) {
             // No row has a key that is unreadable.
