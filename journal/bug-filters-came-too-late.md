@@ -90,28 +90,34 @@ where PostgreSQL fails. It is now evaluated under a hash.
 A graph that needs a concession is bound once more at each change. An upgrade builds such views again.
 
 ## Joins by an inequality, and a comma before a LIMIT
-**How it showed.** The views that were drawn for the fixes above had left four such forms, each with a test that was expected to fail.
+**How it showed.** The views that were drawn for the fixes above had left four such forms, each with a test that was expected to fail. One is mended.
 
-**Causes and fixes.**
-- An uncorrelated subquery was asked as soon as each table had a row, because a count of their pairs could be a product that a later key averts.
-  `FinalJoins` finds the joins above which no key comes. There the pairs are counted, as the view makes them in any case.
-- The `Lifter` joined the outer values before a further subquery only if it had a key. Now it also does if the subquery has none anywhere, and so is a product anyway.
-- After a comma, a `LATERAL` subquery's guard read only the table of its values. It now bears the mark of its left side, and `LateralInputs` gives it the tables that the `WHERE` joins to that one.
-- `UnaskedFailures` spared a subquery with a key, lest each outer row meet many failing rows. It now guards a table that is joined only by keys which can fail, as no other key keeps rows from those.
+**Cause and fix.** `UnaskedFailures` spared a subquery with a key, lest each outer row meet many failing rows. It now guards a table that is joined only by keys which can fail, as no other key keeps rows from those.
 
-We drew 330 such views, and ran each on four sets of rows, three with a bad one. In 223 runs the view had failed where PostgreSQL answers under four sets of `enable_*`. Now 74 do, all among those.
+We drew 330 such views, and ran each on four sets of rows, three with a bad one. In 223 runs the view had failed where PostgreSQL answers under four sets of `enable_*`.
+With all four forms guarded 74 did, all among those. These counts were not taken again after three of the guards were undone.
 None answers where its result depends on the failure. In 36 it now answers where PostgreSQL always fails, and gives what that does with any of five values in place of the bad one.
 Those that we looked at are of the [two kinds that SQL leaves open](bug-one-failure-hid-another.md#where-the-two-still-differ): another operand or a join drops the row first.
 
-**Tests.** In `FailingRowsTest`, those four and `aGuardLetsThroughTheRowThatIsUsed`.
+**Tests.** In `FailingRowsTest`: `anInequalityGuardsATableBesideOneWithAKey` and `aGuardLetsThroughTheRowThatIsUsed`.
 
-**Cost.** A count over the join by an inequality. The values for such a `LATERAL` subquery come from the join of its left side, and an edit of a condition on that reaches the subquery's stores.
-An upgrade builds such views again.
+**Cost.** Such views store more, and an upgrade builds them again.
+
+**Tried, and undone.** The review of this fix found that two of the other guards made the work for plain views, with no bad row, grow with the product of their tables.
+- An uncorrelated subquery is asked as soon as each table has a row. We counted the pairs of a join by an inequality instead, where no key comes above it, in the belief that the view makes that join in any case.
+  But a view's last join is made when it is read, and a reader may bring the key. With 10,000 rows a table such a view was fresh after 17.4 s, and had been after 3.6 s.
+- After a comma, a `LATERAL` subquery's guard reads only the table of its values. We gave it the tables that the `WHERE` joins to that one.
+  But that may be by a part of a key, such as a tenant, whose rest comes from a table after the subquery. With 20,000 rows a table such a view was set aside, and had been fresh after 4.9 s.
+
+To look for the rest of the key in the same query would not do, as it may come from an outer query or from another view. A valid view that is set aside is worse than a failure on a bad row that nothing uses, so both guards were taken out.
+The third went with them. It had the `Lifter` join the outer values before a further subquery, if the subquery has no key anywhere, and helped only through that count of pairs.
+In `JoinsOnKeysTest`, `norForTheGuardOfASubqueryBesideAJoinByAnInequality` and `norForTheGuardOfALateralSubqueryAfterAComma` fail with them.
+In `FailingRowsTest`, `aJoinByAnInequalityGuardsASubquery`, `aCommaJoinGuardsALateralSubqueryWithALimit` and `anInequalityGuardsANestedSubquery` are expected to fail again.
 
 ## What is left
 Judged by their form, seven of those 14 are an `EXISTS` of which PostgreSQL makes a join, and there [its plan decides](bug-one-failure-hid-another.md#where-the-two-still-differ). In four it takes the conditions of a `WHERE`,
 or a condition and a join, in another order. The rest are among these kinds, each of which has a test that is expected to fail:
-- **No equality.** The groups of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition, and its further subqueries if it is nested itself.
+- **No equality.** The groups and further subqueries of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.
   Also a table that only an inequality ties, beside one that has a key, if an outer join or a further key joins the two.
   Which of its rows would fail is not known from their own columns.
 - **A formula of the time** other than a bound on an age, or an age from another view's column. Its guard is [given up](bug-views-of-the-time-refused.md), and a failure is carried only
@@ -120,8 +126,8 @@ or a condition and a join, in another order. The rest are among these kinds, eac
 - **Many subqueries.** A fifth guard in one `SELECT` that is itself a subquery's value is dropped, and late guards do not see the conditions with subqueries just before them.
   Without that bound, planning seven uncorrelated ones allocated 32 GB in 36 s, as each guard repeats those before it. Counting only the uncorrelated ones
   passed the test, but took sixteen mixed ones from 0.1 s to 10 s. A live view must still be planned on upgrade, so neither was kept.
-- **Products.** After a comma, a `LATERAL` subquery that is no aggregate is not guarded by a condition that can fail or uses the time, nor always by a join if another `LATERAL` follows.
-  An inequality between two tables does not guard an uncorrelated subquery if an equality of columns follows, or the rows depend on the time.
+- **Products.** After a comma, the `WHERE` does not guard a `LATERAL` subquery that is no aggregate. Nor does an inequality between two tables guard an uncorrelated subquery.
+  Guards for both were [tried and undone](#joins-by-an-inequality-and-a-comma-before-a-limit).
 
 Carrying any failure as a value of its group, and raising it where that is read, would need no guards. It takes a new function, which a cluster at
 level 1 could not plan, so live views would stop loading there.

@@ -83,23 +83,56 @@ CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
                 .noneMatch(input -> input.flow().source() instanceof Source.Joined join && join.keyWidth() == 0);
     }
 
+    /** The inequality leaves half of all pairs. The key of the parcels comes from the last table. */
+    @Test
+    void norForTheGuardOfALateralSubqueryAfterAComma() throws SQLException {
+        oneWriteReadsNoWholeTable("""
+SELECT r.id, n FROM parcels p, routes r, LATERAL (SELECT name::int AS n FROM depots WHERE id = r.depot ORDER BY 1 LIMIT 1) s, routes x
+WHERE p.firm = r.firm AND p.route <= r.depot AND x.id = r.depot AND x.depot = p.id
+""");
+    }
+
+    /** A view's last join is made when it is read, and its reader may bring the key. */
+    @Test
+    void norForTheGuardOfASubqueryBesideAJoinByAnInequality() throws SQLException {
+        oneWriteReadsNoWholeTable("""
+SELECT p.id, r.depot, (SELECT sum(name::int) FROM depots) AS total FROM parcels p, routes r WHERE p.id >= r.id;
+CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
+""");
+    }
+
     @ParameterizedTest
     @FieldSource("QUERIES")
     void noProductIsStoredOrWorkedThrough(String query) throws SQLException {
-        try (Connection postgres = Postgres.shared().freshDatabase()) {
-            Postgres.execute(postgres, TABLES);
-            var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
-            try (var rig = new PlannerRig(postgres, graph)) {
-                rig.mirror("""
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = loaded(postgres, query)) {
+            assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);
+            rig.verify("after the load");
+        }
+    }
+
+    private static void oneWriteReadsNoWholeTable(String query) throws SQLException {
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = loaded(postgres, query)) {
+            long before = rig.entriesTouched();
+
+            rig.mirror("INSERT INTO parcels VALUES (0, 0, '0', '{a}', 1)");
+
+            assertThat(rig.entriesTouched() - before).isLessThan(ROWS / 4);
+            rig.verify("after the write");
+        }
+    }
+
+    private static PlannerRig loaded(Connection postgres, String query) throws SQLException {
+        Postgres.execute(postgres, TABLES);
+        var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
+        var rig = new PlannerRig(postgres, graph);
+        rig.mirror("""
 INSERT INTO parcels SELECT n, n, n, '{a}', 1 FROM generate_series(1, %1$d) n;
 INSERT INTO routes SELECT n, n, n, 1 FROM generate_series(1, %1$d) n;
 INSERT INTO bays SELECT 1, n, n FROM generate_series(1, %1$d) n;
 INSERT INTO depots SELECT n, n, 1 FROM generate_series(1, %1$d) n
 """.formatted(ROWS));
-
-                assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);
-                rig.verify("after the load");
-            }
-        }
+        return rig;
     }
 }

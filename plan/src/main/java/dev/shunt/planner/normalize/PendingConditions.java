@@ -51,19 +51,13 @@ final class PendingConditions {
         new PendingConditions(draft, note).filtered(false);
     }
 
-    /**
-     * The relation's rows in the parts that keys tie together, each with the conditions on it alone.
-     *
-     * @param isFinal whether no key is yet to come. Then an inequality ties them too, as the view makes that join in any case
-     */
-    static List<Rows> joinedParts(NormalRelation relation, boolean isFinal) {
+    /** The relation's rows in the parts that keys tie together, each with the conditions on it alone. */
+    static List<Rows> joinedParts(NormalRelation relation) {
         Rows rows = relation.rows().supplying(List.of());
         var whole = new PendingConditions(Draft.safe(new NormalRelation(rows, List.of())), (_, _) -> {});
-        boolean byAnyCondition = isFinal && rows.conditions().stream().noneMatch(Terms::usesClock);
-        Predicate<Term> ties = condition -> byAnyCondition || Terms.isEquality(condition);
         List<Set<Instance>> parts = rows.instances().stream()
                 .filter(instance -> !isSingleRow(instance))
-                .map(instance -> whole.joinedWith(new HashSet<>(Set.of(instance)), Set.of(), ties))
+                .map(instance -> whole.joinedWith(new HashSet<>(Set.of(instance)), Set.of()))
                 .distinct()
                 .toList();
         if (parts.size() <= 1) {
@@ -219,15 +213,15 @@ final class PendingConditions {
 
     /** The instances that the term reads, and all that keys or anchors tie to them. A tie that reaches one avoided does not count. */
     private Set<Instance> joinedWith(Term term, Set<Instance> avoided) {
-        return joinedWith(manyRowsIn(term), avoided, Terms::isEquality);
+        return joinedWith(manyRowsIn(term), avoided);
     }
 
     /** Adds to the instances that it is given. */
-    private Set<Instance> joinedWith(Set<Instance> found, Set<Instance> avoided, Predicate<Term> ties) {
+    private Set<Instance> joinedWith(Set<Instance> found, Set<Instance> avoided) {
         Rows rows = draft.block().rows();
         var links = new ArrayList<Set<Instance>>();
         rows.classes().forEach(members -> links.add(manyRowsIn(members)));
-        rows.conditions().stream().filter(ties).forEach(tie -> links.add(manyRowsIn(tie)));
+        rows.conditions().stream().filter(Terms::isEquality).forEach(equality -> links.add(manyRowsIn(equality)));
         for (Instance instance : rows.instances()) {
             if (instance.isAttachment()) {
                 Set<Instance> link = manyRowsIn(instance.anchors());

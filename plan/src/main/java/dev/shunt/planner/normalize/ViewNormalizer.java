@@ -43,7 +43,6 @@ final class ViewNormalizer {
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
-    private final FinalJoins finalJoins = new FinalJoins();
 
     ViewNormalizer(
             ViewDefinition view,
@@ -70,9 +69,7 @@ final class ViewNormalizer {
     }
 
     private Relation withGuards(Relation query) {
-        Relation guarded = guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
-        finalJoins.addThoseOf(guarded);
-        return guarded;
+        return guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
     }
 
     /** It reads much of the view's query again, whose hazards are known. */
@@ -185,9 +182,8 @@ final class ViewNormalizer {
             NormalRelation asking = PendingConditions.apply(left, this::note);
             // A row whose own condition fails asks too. Else the aggregate's wrong value could drop it, and hide both.
             var demands = new ArrayList<NormalRelation>();
-            boolean isFinal = finalJoins.contains(join);
-            demands.add(ifAny(asking.where(Terms.from(join.condition(), asking.columns())), isFinal));
-            takeHazardsFrom(before).forEach(hazard -> demands.add(ifAny(failing(hazard), isFinal)));
+            demands.add(ifAny(asking.where(Terms.from(join.condition(), asking.columns()))));
+            takeHazardsFrom(before).forEach(hazard -> demands.add(ifAny(failing(hazard))));
             demands.forEach(demand -> waiting.forEach(hazard -> hazards.add(given(demand, hazard))));
         }
         if (join.condition().equals(Expression.TRUE)) {
@@ -209,10 +205,10 @@ final class ViewNormalizer {
     }
 
     /** One row, or else none and then the relation has none. What only a later condition joins is not counted as a product. */
-    private NormalRelation ifAny(NormalRelation relation, boolean isFinal) {
+    private NormalRelation ifAny(NormalRelation relation) {
         var count = new Aggregation.Call(AggregateCall.Kind.COUNT, Terms.ONE, false, Type.BIGINT);
         var all = new NormalRelation(Rows.UNIT, List.of());
-        for (Rows part : PendingConditions.joinedParts(relation, isFinal)) {
+        for (Rows part : PendingConditions.joinedParts(relation)) {
             NormalRelation total = sharedGroups.aggregate(view.name(), part, List.of(), List.of(count));
             Term some = Terms.test(Function.GREATER, total.columns().getFirst(), Terms.ZERO);
             all = Joins.product(all, total.where(some).with(List.of()));

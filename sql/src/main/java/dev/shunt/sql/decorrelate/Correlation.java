@@ -102,15 +102,10 @@ record Correlation(
     }
 
     /** Asked by only the tables that the values come from. If those are a product still, it guards no failures. */
-    Correlation withoutProduct(Relation left) {
+    Correlation withoutProduct() {
         Relation part = JoinedPart.of(enclosing, values);
         return new Correlation(
-                references,
-                values,
-                determined,
-                LateralInputs.partOf(left, part),
-                guardsSubqueries,
-                guardsFailures && !JoinedPart.hasProduct(part));
+                references, values, determined, part, guardsSubqueries, guardsFailures && !JoinedPart.hasProduct(part));
     }
 
     /** Each combination of these formulas over the references, once. */

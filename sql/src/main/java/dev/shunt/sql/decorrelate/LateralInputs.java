@@ -1,12 +1,10 @@
 package dev.shunt.sql.decorrelate;
 
-import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.value.Type;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +20,7 @@ public final class LateralInputs {
 
     /** The same rows, as an object by which a LATERAL join's left side is known again. Nothing else is filtered by TRUE. */
     public static Relation marked(Relation left) {
-        return new Relation.Filter(left, new Expression.Constant(true, Type.BOOLEAN));
-    }
-
-    /** Some tables of a left side, for a guard. It is known as that side's by having the very same condition as its mark. */
-    static Relation partOf(Relation left, Relation part) {
-        return withoutChecks(left) instanceof Relation.Filter mark && isMark(mark) ? over(mark, part) : part;
+        return new Relation.Filter(left, Expression.TRUE);
     }
 
     /** The same rows of a left side, which look their keys up on the way. A mark on the right tells that join from any other. */
@@ -114,27 +107,7 @@ public final class LateralInputs {
                 return over(join, replaced(join.left(), mark, left), right);
             }
         }
-        if (!Relations.canFailOver(input, condition) && !Clock.isIn(condition) && !ClockTables.isNeededBy(below)) {
-            Relation left = over(mark, new Relation.Filter(below, condition));
-            Relation right = withPartsOf((Relation.Filter) left, join.right());
-            if (right != join.right()) {
-                return over(join, replaced(join.left(), mark, left), right);
-            }
-        }
         return replaced(join, mark, over(mark, below));
-    }
-
-    /** The subquery, whose guards now read all the tables of its left side that are joined with those of their values. */
-    private static Relation withPartsOf(Relation.Filter left, Relation subquery) {
-        Map<Relation, Relation> guards = new IdentityHashMap<>();
-        for (Relation operator : Relations.operators(subquery)) {
-            if (operator instanceof Relation.Aggregate values
-                    && values.input() instanceof Relation.Filter part
-                    && part.condition() == left.condition()) {
-                guards.put(values, over(values, over(part, JoinedPart.of(left.input(), values.keys()))));
-            }
-        }
-        return guards.isEmpty() ? subquery : replaced(subquery, guards);
     }
 
     /** One that can fail must do so behind the join, unless it may be all that averts a product. */

@@ -30,16 +30,8 @@ import java.util.stream.IntStream;
 final class Lifter {
     private final Correlation correlation;
 
-    /** Whether nothing in the subquery finds its rows by a key. Then no later condition could avert a product with the domain. */
-    private final boolean lacksKey;
-
     Lifter(Correlation correlation) {
-        this(correlation, false);
-    }
-
-    Lifter(Correlation correlation, boolean lacksKey) {
         this.correlation = correlation;
-        this.lacksKey = lacksKey;
     }
 
     Lifted lift(Relation relation) {
@@ -141,7 +133,7 @@ final class Lifter {
         boolean rightVaries = join.kind() == JoinKind.FULL || correlation.isUsedBy(join.right());
         boolean asksTooSoon = correlation.guardsFailures()
                 && join.isOnDemand()
-                && (hasKey(left.conditions()) || isProductAnyway(left))
+                && hasKey(left.conditions())
                 && Relations.canFail(join.right());
         if (rightVaries || correlation.isUsedBy(condition) || asksTooSoon) {
             return joinWithinDomain(join, withDomain(left), rightVaries);
@@ -279,10 +271,6 @@ final class Lifter {
     /** Without one, the join with the domain would be a product. */
     private boolean hasKey(List<Expression> conditions) {
         return Keyed.hasKey(conditions, correlation);
-    }
-
-    private boolean isProductAnyway(Lifted input) {
-        return lacksKey && Keyed.of(input.conditions(), correlation).isEmpty();
     }
 
     private static boolean takesOneRow(Expression expression) {

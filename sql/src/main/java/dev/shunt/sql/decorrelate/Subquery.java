@@ -179,8 +179,8 @@ public final class Subquery {
         }
         // The WHERE that joins the tables may need one that comes later, so a guard must not be the first to read their
         // product.
-        // Not all of the WHERE reaches what it reads instead, where a key could fail for rows that are left out.
-        Correlation part = asking.withoutProduct(enclosing.relation());
+        // Nor does the WHERE reach what it reads instead, where a key could fail for rows that are left out.
+        Correlation part = asking.withoutProduct();
         var failingKeys = new ArrayList<Relation>();
         Relation narrowed =
                 part.guardsFailures() ? AskedRows.of(query, part, (keys, _) -> failingKeys.add(keys)) : query;
@@ -285,12 +285,11 @@ public final class Subquery {
             return Relations.shift(Relations.columns(aggregate), width);
         }
         Correlation asking = correlation.ofValue(needed, enclosing);
-        var lifter = new Lifter(asking, onDemand && !Keyed.findsRowsByKey(aggregate, asking));
         if (onDemand && asking.guardsFailures()) {
             aggregate = (Relation.Aggregate) AskedRows.besideLifter(aggregate, asking, this::checkKeys);
         }
         int width = enclosing.width();
-        Lifted groups = lifter.groups(aggregate);
+        Lifted groups = new Lifter(asking).groups(aggregate);
         var conditions = new ArrayList<>(Expressions.conjuncts(groups.conditionAfter(width)));
         conditions.replaceAll(this::whereNeeded);
         if (onDemand
