@@ -40,13 +40,14 @@ One of the 88 is new. A scalar subquery that can fail now comes first, as in Pos
 
 **A bug of that fix,** which its tester found: a table was moved for any one equality with the left side. Of a key `(tenant, id)` whose `id` came from the subquery, that left the tenant,
 so 200 rows a table made a view write 42,000 for 2,000, and a query of 0.4 s ran for over 20 s. A table now stays if a part of its key stays.
+At first only `=` counted as such a part. The review of that found the same product with `IS NOT DISTINCT FROM` and `BETWEEN`: 9 million rows written for 3,000. Now any condition counts.
 
-**Tests.** `theKeyOfALateralSubqueryFailsOnlyForRowsThatAreLeft` and the four beside it in `FailingRowsTest`, and two queries in `JoinsOnKeysTest`.
+**Tests.** `theKeyOfALateralSubqueryFailsOnlyForRowsThatAreLeft` and the four beside it in `FailingRowsTest`, and four queries in `JoinsOnKeysTest`.
 
 **Cost.** The values for such a subquery are taken from the join of those tables, so a view stores more, and an edit of a condition on them reaches the subquery's stores.
 
 **Still open**, with `aJoinOnAFormulaGuardsTheKeyOfALateralSubquery`: a join, `EXISTS` or `IN` that can fail itself stays behind the subquery, as in that wrong guess. So does a table that no equality
-ties to the left side, which would make a product, one that is also equated with what stays, and a subquery of the `WHERE` that uses the time. Nothing is moved past a function in `FROM`, a grouping or a set operation.
+ties to the left side, which would make a product, one that is also compared with what stays, and a subquery of the `WHERE` that uses the time. Nothing is moved past a function in `FROM`, a grouping or a set operation.
 
 ### A correlation further out
 **How it showed.** Among the drawn views above. In `(SELECT sum(n) FROM (SELECT ... FROM e, LATERAL (...) s WHERE (SELECT sum(ref::int) ...) > 1) q WHERE q.k = u.k)`,

@@ -50,6 +50,8 @@ CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
             "SELECT (SELECT (SELECT count(*) FROM depots d JOIN routes s ON s.id = d.name::int WHERE d.id = r.depot) FROM routes r WHERE r.id = p.route) FROM parcels p",
             "SELECT p.id, d.name FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot",
             "SELECT p.id FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN bays d ON d.firm = p.firm AND d.id = s.depot WHERE NOT EXISTS (SELECT 1 FROM routes x WHERE x.id = p.id AND x.depot > d.id)",
+            "SELECT p.id FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN bays d ON d.firm = p.firm AND d.id IS NOT DISTINCT FROM s.depot WHERE NOT EXISTS (SELECT 1 FROM routes x WHERE x.id = p.id AND x.depot > d.id)",
+            "SELECT p.id FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.code::int ORDER BY id DESC LIMIT 1) s ON true JOIN bays d ON d.firm = p.firm AND d.id BETWEEN s.depot AND s.depot + 1 WHERE NOT EXISTS (SELECT 1 FROM routes x WHERE x.id = p.id AND x.depot > d.id)",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag WHERE r.id = p.route",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
 

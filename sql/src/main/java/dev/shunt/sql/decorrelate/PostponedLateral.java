@@ -169,19 +169,19 @@ public final class PostponedLateral {
         var behind = new BitSet();
         behind.set(width(mark), width(mark) + width(chain.lateral().right()));
         for (int round = 0; round < others.size(); round++) {
-            others.stream().filter(other -> isEquated(other, behind)).forEach(other -> behind.or(other.range()));
+            others.stream().filter(other -> isCompared(other, behind)).forEach(other -> behind.or(other.range()));
         }
         others.stream().filter(other -> other.start() < table.start()).forEach(other -> behind.or(other.range()));
-        return isEquated(table, behind);
+        return isCompared(table, behind);
     }
 
-    private boolean isEquated(Table table, BitSet columns) {
+    /** By any condition, as a range or IS NOT DISTINCT FROM can narrow a join as much as an equality does. */
+    private boolean isCompared(Table table, BitSet columns) {
         return later.stream()
                 .flatMap(step -> switch (step) {
                     case Table joined -> Expressions.conjuncts(joined.on()).stream();
                     case Condition(Expression test) -> Stream.of(test);
                 })
-                .filter(Relations::equatesColumns)
                 .map(Expressions::columns)
                 .anyMatch(read -> read.intersects(table.range()) && read.intersects(columns));
     }
