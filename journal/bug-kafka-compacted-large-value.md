@@ -16,7 +16,7 @@ rejects every change of the table that leaves out a value. A reset ends that onl
 ## What a tester of the fix found
 | How it showed | Cause | Fix |
 |---|---|---|
-| A source that kept up stopped | It reads a second behind its scout, and compaction fell into that second | The newest 16 MiB that the scout has read of such topics are kept, and fill the hole (`ScoutedRecords`) |
+| A source that kept up stopped | It reads a second behind its scout, and compaction fell into that second | The newest 2 MiB that the scout has read of such topics are kept, and fill the hole (`ScoutedRecords`) |
 | The old value stayed, after a crash just as the source began to stream | That the topic had been read to its end was committed up to 5 s later | It is committed before the source says `streaming` |
 | The old value stayed, when a topic with `compact,delete` was read again | Such a table is not emptied, so its old row supplied the value | The record is unreadable, as with `compact` |
 
@@ -29,3 +29,9 @@ partition for its key. Neither was built. `KafkaGapsIT.norIsItInATopicsFirstRead
 
 Nor is it applied to records that have expired. After a reset, the old row supplies a value though a lost change may have set it. To refuse would reject the updates of every row
 that is older than its topic, at each reset. And one removed record has the changes of all rows rejected, as the log does not say whose it was. `KafkaGapsIT` shows both.
+
+## Two bugs of those repairs
+Their tester found both.
+- **Each source kept its 16 MiB of scouted records for good,** so 24 sources killed a node of 1 GB. Records that have been read are now dropped, and the limit is 2 MiB. `ScoutedRecordsTest`.
+- **A reset of a `compact,delete` topic rejected good updates** once the inserts had expired, or stopped for good. If a topic has lost its beginning, the old row now supplies the value,
+  as it does for a topic that only expires. So the open bug with expired records covers such topics too. `KafkaGapsIT.aResetTakesALargeValueFromTheOldRowIfItsRecordHasExpired`.

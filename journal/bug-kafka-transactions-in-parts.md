@@ -127,3 +127,7 @@ So the source lands after a second. `CutsTest` has the case.
 The same holds for a change that an end has counted: it may be late, or filtered out. While a partition of its topic is idle, the topics are the same in both histories, and the brokers know nothing of what a producer holds.
 Kafka Connect's producer tries for ever. So a reader that is never wrong must wait until it is told which it is. The source does that, and one that is declared `filtered` cannot notice a stall.
 Nor can a change that is late be told from one that Kafka has removed, if a partition has lost records that were sent after the transaction began. That wait ends after a minute, or no compacted topic could be read.
+
+## A beginning that was stamped after its change
+The tester of that bound found that it was exact. If a transaction's `BEGIN` was stamped a few milliseconds after a change that had landed and expired, adding a table stopped the source for good.
+The bound now allows the second by which partitions may differ elsewhere. `DebeziumStallsIT.norAreTheyIfTheirBeginningWasStampedJustAfterThem`.

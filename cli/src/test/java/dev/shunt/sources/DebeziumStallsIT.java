@@ -41,7 +41,8 @@ class DebeziumStallsIT {
             "emptied",
             "unread",
             "rebegun",
-            "outlived");
+            "outlived",
+            "skewed");
 
     @TempDir
     private static Path folder;
@@ -213,6 +214,21 @@ class DebeziumStallsIT {
 
         follow(false, "a", "b");
         rig.awaitRows("TABLE outlived_b", "1");
+    }
+
+    @Test
+    void norAreTheyIfTheirBeginningWasStampedJustAfterThem() throws Exception {
+        connect("skewed");
+        change(7, "a", 0, 1);
+        begin(7);
+        change(7, "b", 0, 1);
+        end(7, 1, 1);
+        follow(false, "a");
+        rig.awaitRows("TABLE skewed_a", "1");
+        broker.deleteRecordsBefore("skewed.public.a", 1);
+
+        follow(false, "a", "b");
+        rig.awaitRows("TABLE skewed_b", "1");
     }
 
     @Test

@@ -39,6 +39,7 @@ class KafkaGapsIT {
             CREATE TABLE halted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE expiring (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE expired (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE aged (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE young (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE scouted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
@@ -176,6 +177,22 @@ class KafkaGapsIT {
         rig.awaitRows("SELECT id FROM halted WHERE id = 3", "3");
         assertThat(rig.query("SELECT * FROM halted WHERE v = 3 AND body = 'old'"))
                 .isEmpty();
+    }
+
+    @Test
+    void aResetTakesALargeValueFromTheOldRowIfItsRecordHasExpired() throws Exception {
+        broker.createTopic("aged", 1, Map.of("cleanup.policy", "compact,delete"));
+        change("aged", 1, "1", "old");
+        change("aged", 1, "2", LEFT_OUT);
+        follow("aged", Format.DEBEZIUM);
+        rig.awaitRows("TABLE aged", "1 2 old");
+        broker.deleteRecordsBefore("aged", 1);
+
+        rig.admin.resetSource("source");
+        change("aged", 1, "3", LEFT_OUT);
+        change("aged", 3, "1", "last");
+
+        assertThat(firstRowOnceAllIsRead("aged")).isEqualTo("1 3 old");
     }
 
     @Test

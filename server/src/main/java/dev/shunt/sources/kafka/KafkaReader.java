@@ -143,7 +143,7 @@ public final class KafkaReader {
         Optional<Replay> replay = Optional.empty();
         if (sink.record().wasReset() || !added.isEmpty()) {
             replaying = true;
-            replay = Optional.of(new Replay(target, start, added, cleanup));
+            replay = Optional.of(new Replay(target, start, added, cleanup, hasLostItsBeginning(topic)));
             start = Offsets.Topic.unread(topic, start.id());
             sink.report(State.COPYING, "reading " + topic + " again", Optional.empty());
             // Any other topic may have lost the records of rows that are still wanted.
@@ -325,11 +325,13 @@ public final class KafkaReader {
                 .mapToLong(topic -> topic.offsets().begunAtMillis())
                 .max()
                 .orElseThrow();
+        // A transaction's beginning can be stamped a little later than its change.
         var lastSentMillis = new HashMap<TopicPartition, Long>();
         topics.forEach((name, topic) -> topic.offsets()
                 .lastSentMillis()
                 .orElse(Map.of())
-                .forEach((partition, millis) -> lastSentMillis.put(new TopicPartition(name, partition), millis)));
+                .forEach((partition, millis) -> lastSentMillis.put(
+                        new TopicPartition(name, partition), millis + AnnouncedEnds.SKEW.toMillis())));
         scout = Optional.of(new Scout(
                 admin,
                 fetcher,
@@ -340,6 +342,8 @@ public final class KafkaReader {
 
     private void pollToCut(Scout ahead) {
         if (!readingCut) {
+            assigned.forEach(
+                    partition -> scouted.dropBelow(partition, placeIn(partition).offset()));
             ahead.step(assigned.stream()
                             .collect(Collectors.toMap(
                                     partition -> partition,

@@ -19,17 +19,25 @@ final class Replay {
     private final boolean compacted;
     /** Whether each old row was deleted before the first record. */
     private final boolean isEmptied;
+    /** Whether retention has removed records, so that the old rows are all there is of their values. */
+    private final boolean hasExpired;
 
     /**
      * @param before how far the old rows had got, which is nowhere after a reset
      * @param added the columns that the old rows were never given
      */
-    Replay(Target target, Offsets.Topic before, List<String> added, TopicAdmin.Cleanup cleanup) {
+    Replay(
+            Target target,
+            Offsets.Topic before,
+            List<String> added,
+            TopicAdmin.Cleanup cleanup,
+            boolean hasLostItsBeginning) {
         this.target = target;
         this.before = before;
         this.added = added;
         compacted = cleanup.compacts();
         isEmptied = cleanup.keepsEveryKey();
+        hasExpired = hasLostItsBeginning && !isEmptied;
     }
 
     /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
@@ -50,7 +58,7 @@ final class Replay {
             throw new Unreadable(
                     "it leaves %s unchanged, but the topic no longer has its value".formatted(lacking.get()));
         }
-        if (compacted && !sink.hasWritten(target, row)) {
+        if (compacted && !hasExpired && !sink.hasWritten(target, row)) {
             // The old row is still there if the topic's records also expire.
             throw new Unreadable(
                     "it leaves a large value unchanged, but compaction has removed the change that set it");

@@ -1,13 +1,13 @@
 package dev.shunt.sources.kafka;
 
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -21,12 +21,14 @@ import org.apache.kafka.common.utils.Utils;
  * later, and compaction may have removed some by then.
  */
 final class ScoutedRecords {
-    private static final long MOST_BYTES = 16 << 20;
+    /** For each source, of which one node may run dozens. */
+    private static final long MOST_BYTES = 2 << 20;
+
     private static final int BYTES_BESIDE_EACH = 256;
 
     private final Map<String, Map<Integer, NavigableMap<Long, ConsumerRecord<byte[], byte[]>>>> topics =
             new HashMap<>();
-    private final Deque<ConsumerRecord<byte[], byte[]>> byAge = new ArrayDeque<>();
+    private final SequencedSet<ConsumerRecord<byte[], byte[]>> byAge = new LinkedHashSet<>();
     private long bytes;
 
     void keepThoseOf(String topic) {
@@ -63,15 +65,27 @@ final class ScoutedRecords {
                 : List.of();
     }
 
+    /** For records that the consumer has passed. */
+    void dropBelow(TopicPartition partition, long offset) {
+        List.copyOf(between(partition.topic(), partition.partition(), 0, offset))
+                .forEach(this::drop);
+    }
+
     private void add(ConsumerRecord<byte[], byte[]> record) {
+        Optional.ofNullable(of(record.topic(), record.partition()).get(record.offset()))
+                .ifPresent(this::drop);
         of(record.topic(), record.partition()).put(record.offset(), record);
         byAge.add(record);
         bytes += sizeOf(record);
         while (bytes > MOST_BYTES) {
-            ConsumerRecord<byte[], byte[]> oldest = byAge.removeFirst();
-            of(oldest.topic(), oldest.partition()).remove(oldest.offset());
-            bytes -= sizeOf(oldest);
+            drop(byAge.getFirst());
         }
+    }
+
+    private void drop(ConsumerRecord<byte[], byte[]> record) {
+        of(record.topic(), record.partition()).remove(record.offset());
+        byAge.remove(record);
+        bytes -= sizeOf(record);
     }
 
     private NavigableMap<Long, ConsumerRecord<byte[], byte[]>> of(String topic, int partition) {

@@ -1,0 +1,44 @@
+package dev.shunt.sources.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** All sources run on one node, so none may keep much. */
+class ScoutedRecordsTest {
+    private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+    private static final int RECORD_BYTES = 100_000;
+
+    private final ScoutedRecords scouted = new ScoutedRecords();
+
+    @Test
+    void whatHasBeenReadIsDropped() {
+        add(5);
+
+        scouted.dropBelow(PARTITION, 3);
+
+        assertThat(scouted.between("t", 0, 0, 5))
+                .extracting(record -> record.offset())
+                .containsExactly(3L, 4L);
+    }
+
+    @Test
+    void aSourceThatIsBehindKeepsLittle() {
+        add(200);
+
+        assertThat(scouted.between("t", 0, 0, 200)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
+    }
+
+    private void add(int records) {
+        scouted.keepThoseOf("t");
+        for (long offset = 0; offset < records; offset++) {
+            MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(0, new byte[RECORD_BYTES]))
+                    .batches()
+                    .forEach(batch -> scouted.add(PARTITION, batch, 0));
+        }
+    }
+}
