@@ -772,3 +772,50 @@ The remaining 8 s were not traced. The counts in three views were right afterwar
 `RebuildAndHoldChecksTest` doctors each condition. The seed, timing and workload are unchanged. A reviewer who had not written the change agreed that both
 checks were wrong, and asked for the conditions on the kind of command and on the `COPY`; a second one, that the `COPY` was committed. One gap is left: the check trusts the phase `refused` in `history`, whose work
 is always empty. A rebuild that began and was then wrongly called refused is found only by a read of a view that it stopped.
+
+## 2027-01-06: eleven scenarios at 29c7efa4, and the whole list at c411eed7
+
+**At 29c7efa4**, a tester of the core ran eleven with `--seed 60611`, at loads of 30 to 195 on 32 cores. No answer was wrong and no write lost.
+- `team`, `budgets`, `steps`, `disks`, `elections`, `damage`, `vouch`, `replaced` and `pauses` held.
+- `large_faults` **broke P3**: a view lacked a write for 10.2 s, after a follower came back empty during an `UPDATE`. `heavy` **broke P3** as in (ax), with 40 s.
+- That tester's own checker, with 6 seeds, 45 faults and about 245 migrations, found no lost write and no wrong answer. At loads of 60 to 195, views lacked a write for 10.8 and 11.7 s.
+  Nothing was acknowledged for 13 s after a heavy write that cost four generations, and for 14 s after restarts. Writers of rows that a large statement also wrote waited 12 to 25 s, and with faults up to 53 s.
+
+**At c411eed7**, someone who wrote none of the code ran all 36 with `--seed 70106`, seven at a time, beside CI. The list of promises was unchanged, and so was every check.
+**There was no wrong answer and no lost write. 29 held, and the first seven broke.** Those ran at a load of up to 296, with about nine cores between them. The other 29 were started
+one by one as cores came free, at loads of up to 256. `crashes`, `steps` and `pauses` were given up at (ay), so their later faults were not tried.
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `pauses` | 7,324 | 19,200 | 16 | 10.2, 41.0 | **P50** (ay), **P3, P5, P34, P44** (az), **and P3, P10 broken** (ba) |
+| `crashes` | 1,079 | 5,043 | 9 | 11.6, 11.3 | **P50** (ay) **and P3, P10 broken** (ba) |
+| `steps` | 1,110 | 2,249 | 2 | 10.9, 11.3 | **P50** (ay) **and P3, P10 broken** (ba) |
+| `mixture` | 3,080 | 6,564 | 15 | 20.8, 14.8 | **P3, P10, P25** (ba), **P5, P34** (bb) **and P6 broken** (bc) |
+| `heavy` | 871 | 2,643 | 2 | 14.1, 14.8 | **P3, P10, P26 broken** (ba) |
+| `storm` | 3,671 | 8,609 | 22 | 19.0, 18.9 | **P3, P10 broken** (ba) |
+| `team` | 6,944 | 16,127 | 16 | 15.2, 13.2 | **P3, P10 broken** (ba) |
+| The other 16 scenarios, and `self_check` | | | | 6.3, 7.0 | Held |
+| Twelve short probes | | | | | Held. `rebuild_start` and `medium_load` could not run at first, and were repeated once |
+
+Those two got no healthy cluster at their start. They began together, probably on ports that overlapped, but their nodes' logs were not kept.
+
+**(ay) The cluster was not healthy 120 s after a node had come back.** That node voted and had no replica behind, but led no shard. Leaders move only while no backfill computes
+(`EpochDriver.isAtCheckpoint`), and `healthy` waits for the move. It needs no load: with no writers and one slow backfill, `healthy` was still false after 125 s, here and at 40f579d.
+Without the backfill it took 4 to 5 s. In `steps`, 69 of the 120 s had no coordinator. No known issue covered this at that commit.
+
+**(az) A cancelled rebuild took 265 s to roll back**, as it keeps its `--cpu-share` of 4%, for which 284 s were estimated. The judge gives up an `apply` after 240 s, and then no longer excuses the stopped views.
+The time is as documented, but **the status showed 0% throughout**: `RunningMigration.report` counts the fills of the migration's plan, and not those of the way back. Staged alone, the count stood still likewise,
+and `seconds_left` rose from 48 to 59 s until the end, which was not traced. No known issue covered these figures at that commit.
+
+**(ba) Views and writers were held up for 10 to 21 s**, mostly by faults and heavy writes. Without one, a transaction on the counter waited 11.6 s at a move of leaders in `crashes`, and 19.0 s in `storm`, as its first migrations were planned.
+Views were set aside for 45 s in `mixture` before their rebuild began, beside a kill and a `COPY`, and for 71 s in `heavy`, where a kill of all left no coordinator for 44 s.
+We put these down to the two known issues on a machine with several times more work than cores. They were not traced one by one, and no quiet run was made.
+
+**(bb) Two `apply`s had not ended after 240 s.** They were queued behind `COPY`s of their table, of which one took 211 s, and both went live later. That is the known issue "A migration can end only after a large transaction".
+
+**(bc) A backfill "finished for 2.4 s (in a checkpoint)" was done again.** We take this for an error of the judge, but it stands as broken. The node was killed 0.8 s after the backfill was first shown finished, and the judge
+counted on into the next generation. What it took for the saved backfill were 312 rows of live writes. No checkpoint had the backfill's 32,005.
+
+**(ax) is an error of the judge.** P3 excuses a view that is mid-rebuild, whoever began the rebuild. [The page on rebuilds](../docs/rebuilds.md#views-that-are-set-aside) lets a person's migration be that rebuild,
+and `Restarts.paced` then lifts its share of the processors. With seed 60611 that migration filled the view for 37 of the 40 s, and readers were told that it was catching up. The judge should also count a migration
+that is filling all the views that are set aside. It was not changed, and such a change would not excuse the 45 and 71 s of (ba).
