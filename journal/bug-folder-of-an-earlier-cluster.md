@@ -101,3 +101,8 @@ All of it ends when the cluster is named. `FoundingDiscoveryTest` and `Unverifie
   To wait for all nodes would narrow that, but one dead node would then keep an upgraded cluster down.
 - **Another cluster's last copy** is taken back if its checkpoint has the recorded numbers, no true holder is up, and all else in its folder that can be compared is the same, and not all empty.
   Only the holders that are away could show that it differs.
+
+## The evidence for a last copy was deleted
+The tester of that repair started one voter with the old release first. While such a node is up no copy is known to be the last, so the folder's other replicas were deleted as they were
+replaced, and nothing could vouch for it afterwards. They are now kept while any replica has no known holder. In a rolling upgrade that can take twice the disk, until all are copied
+or the next checkpoint. `UnverifiedReplicasTest.theOtherReplicasAreKeptMeanwhileThoughTheyHaveBeenCopied`.

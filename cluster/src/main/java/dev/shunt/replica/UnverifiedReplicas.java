@@ -147,10 +147,14 @@ final class UnverifiedReplicas {
             lastCopySinceNanos = System.nanoTime();
         }
         hasLastCopy = !lastCopies.isEmpty();
-        keepsAll = hasLastCopy;
-        if (!hasLastCopy) {
+        // A node of an earlier release cannot say whether it has another, so this may yet turn out to be the last.
+        keepsAll = polls.values().stream()
+                .anyMatch(poll -> !poll.awaitsADigest() && poll.digests().isEmpty());
+        if (!keepsAll) {
             discardReplaced(recorded);
-        } else if (System.nanoTime() - lastCopySinceNanos >= grace.toNanos() && othersVouch(recorded, nodes)) {
+        } else if (hasLastCopy
+                && System.nanoTime() - lastCopySinceNanos >= grace.toNanos()
+                && othersVouch(recorded, nodes)) {
             for (Question each : lastCopies) {
                 attempt(each.shard(), () -> takeBack(each));
             }

@@ -180,18 +180,24 @@ class UnverifiedReplicasTest {
     @Test
     void norWhileANodeOfAnEarlierReleaseMayHaveAnother() throws Exception {
         leaveALastCopy(other.folder(C), rig.folder(A), rig.folder(C));
-        Transport earlier = rig.network.join(B);
-        for (String name : List.of("replica.digest", "replica.any-digest")) {
-            earlier.serve(
-                    new Endpoint<>(name, UnverifiedReplicas.Question.class, UnverifiedReplicas.Answer.class),
-                    (_, _) -> CompletableFuture.failedFuture(
-                            new TransportException(B + " does not serve that request yet")));
-        }
+        startEarlierRelease(B);
 
         verifyForLong(C);
 
         assertThat(holds(C)).isFalse();
         assertThat(rig.node(C).unverified(rig.recorded, B)).isEmpty();
+    }
+
+    @Test
+    void theOtherReplicasAreKeptMeanwhileThoughTheyHaveBeenCopied() throws Exception {
+        leaveALastCopy(rig.folder(C), rig.folder(A), rig.folder(C));
+        startEarlierRelease(B);
+        rig.node(C).install(rig.recorded).join();
+        rig.node(C).repair(SECOND, A).join();
+
+        verifyForLong(C);
+
+        assertThat(rig.node(C).unverified(rig.recorded, C)).containsExactly(SHARD, SECOND);
     }
 
     @Test
@@ -229,6 +235,16 @@ class UnverifiedReplicasTest {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
             }
+        }
+    }
+
+    private void startEarlierRelease(NodeId node) {
+        Transport earlier = rig.network.join(node);
+        for (String name : List.of("replica.digest", "replica.any-digest")) {
+            earlier.serve(
+                    new Endpoint<>(name, UnverifiedReplicas.Question.class, UnverifiedReplicas.Answer.class),
+                    (_, _) -> CompletableFuture.failedFuture(
+                            new TransportException(node + " does not serve that request yet")));
         }
     }
 
