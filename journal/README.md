@@ -256,6 +256,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [With five voters, an acknowledgement counted after its node had forgotten it](bug-acknowledgement-outlives-a-restart.md)
 - [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)
 - [`lag_seconds` left out the time without a coordinator](bug-lag-after-an-election.md)
+- [A cluster was not `healthy` for as long as a backfill computed](bug-unhealthy-during-a-build.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
