@@ -15,6 +15,8 @@ Of 452 runs of 113 drawn views, 110 had answered where PostgreSQL always fails. 
 
 **Cost.** A check for such a key, if it can fail and is no column of the view. A graph in which one needs the time is planned once or twice more.
 An upgrade adds the check, and a view that has a bad row then fails until that is mended.
+A key that reads two tables is checked for each pair of their join, even where that join is otherwise made only on a read. A tester's `ORDER BY c.k + o.k` over a join of 400 million pairs
+had been fresh in 2.6 s, and was not after 30 s. Such an order decides nothing in a view, and can be left out.
 
 ## What is left
 - **A subquery's order** counts only if the view just filters and projects its rows, and then only for those that it keeps (`aSubquerysOrderThatNothingFollowsCanFail`).
