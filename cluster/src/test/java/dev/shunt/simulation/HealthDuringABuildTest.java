@@ -15,7 +15,6 @@ import dev.shunt.topology.NodeId;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaders do not move while a backfill computes, and a rolling restart must not have to wait for that. */
 class HealthDuringABuildTest {
@@ -42,7 +41,6 @@ class HealthDuringABuildTest {
     }
 
     @Test
-    @ExpectedToFail("P50: the cluster is not healthy until leaders have moved, which waits for the backfill")
     void theClusterIsHealthyOnceTheNodeHasCaughtUp() {
         cluster.revive(victim);
         world.runFor(ofSeconds(60));
@@ -51,6 +49,31 @@ class HealthDuringABuildTest {
         assertThat(status.migration()).isPresent();
         assertThat(status.nodes()).allMatch(node -> node.up() && node.voter() && node.replicasBehind() == 0);
         assertThat(status.healthy()).as("healthy: %s", status).isTrue();
+    }
+
+    @Test
+    void theNextNodeMayGoAsSoonAsTheClusterIsHealthy() {
+        cluster.revive(victim);
+        for (int tries = 0; !status().healthy(); tries++) {
+            assertThat(tries).as("tenths of a second without health").isLessThan(600);
+            world.runFor(ofMillis(100));
+        }
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+
+        cluster.crash(cluster.log.leader().orElseThrow());
+        world.runUntil(
+                "the first node lead again",
+                Rehearsal.FRESHNESS,
+                () -> cluster.state().generation().leaders().contains(victim));
+        rehearsal.await(cluster.operator.writeSome(cluster.rows));
+        long committed = cluster.log.witness().committed().position();
+        world.runUntil(
+                "the write published",
+                Rehearsal.FRESHNESS,
+                () -> cluster.state().published().point().position() >= committed);
+
+        assertThat(status().migration()).isPresent();
+        assertThat(status().healthy()).isFalse();
     }
 
     private Status status() {

@@ -82,7 +82,7 @@ final class StatusReporter {
                 && !isStuck(lagSeconds)
                 && generations.isServing()
                 && term.ledger().latest().point().covers(generations.servesFrom())
-                && generations.isBalanced();
+                && generations.hasSettled();
         Publication readable = term.ledger().readable();
         return new Status(
                 term.transport().self().number(),

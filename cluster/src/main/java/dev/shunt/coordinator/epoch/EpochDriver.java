@@ -145,7 +145,7 @@ final class EpochDriver {
         return builds.stream().anyMatch(build -> build.isOf(running) && !build.hasWorkLeft());
     }
 
-    private boolean isNotBuilding() {
+    boolean isNotBuilding() {
         return fills.filter(BuildDriver::isComputing).isEmpty();
     }
 

@@ -76,7 +76,15 @@ public final class Generations {
         return disks.isAvoided(node);
     }
 
-    public boolean isBalanced() {
+    /** Whether the leaders are the best placed, or every replica is ready and only a backfill keeps them from moving. */
+    public boolean hasSettled() {
+        return isBalanced()
+                || (running.filter(driver -> !driver.isNotBuilding()).isPresent()
+                        && disks.isEmpty()
+                        && allReplicasAreReady());
+    }
+
+    private boolean isBalanced() {
         return running.isPresent()
                 && disks.isEmpty()
                 && bestLeaders(roster::isSlow)
