@@ -8,6 +8,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,6 +112,27 @@ public record FillProgress(
                                 .mapToLong(store -> rowsWrittenByStore.getOrDefault(store.number(), 0L))
                                 .sum(),
                         total(rowsRescannedByFill, share.fills()))));
+        return work;
+    }
+
+    /** The same, and on the first stopped view's account all else that was done: the way back, whose plan names no views. */
+    List<TableWork> byTableWithWayBack(Plan plan) {
+        String view = plan.rebuild().orElseThrow().views().getFirst();
+        var fills = new HashSet<>(rowsScannedByFill.keySet());
+        var stores = new HashSet<>(rowsWrittenByStore.keySet());
+        plan.work().forEach((name, share) -> {
+            if (!name.equals(view)) {
+                share.fills().forEach(fills::remove);
+                share.stores().forEach(store -> stores.remove(store.number()));
+            }
+        });
+        var work = new ArrayList<>(byTable(plan));
+        work.removeIf(table -> table.name().equals(view));
+        work.add(new TableWork(
+                view,
+                total(rowsScannedByFill, fills),
+                total(rowsWrittenByStore, stores),
+                total(rowsRescannedByFill, fills)));
         return work;
     }
 

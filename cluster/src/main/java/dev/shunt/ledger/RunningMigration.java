@@ -143,8 +143,14 @@ public record RunningMigration(
                 unsaved.stream()
                         .filter(more -> progress.isOfSameFills(more) && !progress.finished())
                         .findFirst()
-                        .map(more -> more.byTable(migration.plan()))
+                        .map(this::byTable)
                         .orElse(List.of()));
+    }
+
+    private List<TableWork> byTable(FillProgress done) {
+        boolean goesBack =
+                isUndoing() && !migration.plan().rebuild().orElseThrow().views().isEmpty();
+        return goesBack ? done.byTableWithWayBack(migration.plan()) : done.byTable(migration.plan());
     }
 
     MigrationReport report(Phase phase, String detail, long nowMillis, List<TableWork> unsaved) {
@@ -154,7 +160,7 @@ public record RunningMigration(
                 phase,
                 detail,
                 migration.plan().tables(),
-                progress.byTable(migration.plan()),
+                byTable(progress),
                 unsaved,
                 migration.estimate(),
                 migration.startedAtMillis(),

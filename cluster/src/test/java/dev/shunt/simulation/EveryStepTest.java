@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.TableWork;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +132,28 @@ class EveryStepTest {
         assertThat(report.phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(rehearsal.cluster.audits.migrations().live()).isEqualTo(Definition.PLAIN);
         assertThat(rehearsal.world.counts()).containsKey("read: of a frozen view");
+    }
+
+    @Test
+    void theWayBackFromACancelledRebuildIsCounted() {
+        Rehearsal rehearsal = Change.REBUILD.rehearsal(1);
+        var _ = rehearsal.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, _ -> rehearsal.cancelNow());
+        var _ = rehearsal.cluster.operator.migrate(Change.REBUILD.target());
+        Supplier<Optional<RunningMigration>> back = () -> rehearsal.cluster.state().journal().running().stream()
+                .filter(running -> running.isUndoing() && running.progress().finished())
+                .findFirst();
+
+        rehearsal.world.runUntil(
+                "the way back", Duration.ofMinutes(2), () -> back.get().isPresent());
+
+        RunningMigration running = back.get().orElseThrow();
+        long scanned = running.progress().rowsScannedByFill().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        assertThat(running.report(0).work().stream()
+                        .mapToLong(TableWork::rowsRead)
+                        .sum())
+                .isGreaterThanOrEqualTo(scanned);
     }
 
     @Test

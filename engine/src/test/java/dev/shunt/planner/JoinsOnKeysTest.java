@@ -71,6 +71,30 @@ CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
                 "SELECT p.id, d.name FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE id = p.code::int ORDER BY depot LIMIT 1) s ON true JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot");
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A key of an ORDER BY that can fail, over both sides of a view's last join, is computed for every pair",
+            withExceptions = AssertionError.class)
+    void norForTheOrderOfAJoinThatIsComputedOnRead() {
+        assertThat(joinsWorkedThrough("ORDER BY p.route + r.depot")).isZero();
+    }
+
+    @Test
+    void norForAnOrderThatCannotFail() {
+        assertThat(joinsWorkedThrough("ORDER BY p.route, r.depot")).isZero();
+    }
+
+    private static long joinsWorkedThrough(String order) {
+        String view = "CREATE MATERIALIZED VIEW v AS SELECT p.id, r.depot FROM parcels p JOIN routes r USING (firm) ";
+        var graph = List.of(new SourceFile("graph.sql", TABLES + view + order));
+        return new Planner()
+                .plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1).next().dataflow().stores().stream()
+                        .flatMap(store -> store instanceof Store.Derived derived ? derived.inputs().stream() : null)
+                        .filter(input -> input.flow().source() instanceof Source.Joined)
+                        .count();
+    }
+
     /** The pairs would be counted in memory, which touches no entry. */
     @Test
     void norForTheValuesThatASubqueryIsAskedFor() {
