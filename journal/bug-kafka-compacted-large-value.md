@@ -35,3 +35,8 @@ Their tester found both.
 - **Each source kept its 16 MiB of scouted records for good,** so 24 sources killed a node of 1 GB. Records that have been read are now dropped, and the limit is 2 MiB. `ScoutedRecordsTest`.
 - **A reset of a `compact,delete` topic rejected good updates** once the inserts had expired, or stopped for good. If a topic has lost its beginning, the old row now supplies the value,
   as it does for a topic that only expires. So the open bug with expired records covers such topics too. `KafkaGapsIT.aResetTakesALargeValueFromTheOldRowIfItsRecordHasExpired`.
+
+## Topics that are written in transactions
+Open, and found by the same tester. The scout keeps no record of a Kafka transaction, as that may be aborted. So in Connect's exactly-once mode, compaction can still fall into the second by which the
+source follows its scout, and it stops. Keeping them until their marker would mend it; that was not tried. The check on holes stays, as without it a stale value is stored silently.
+`ScoutedRecordsTest.thoseOfACommittedTransactionAreKeptToo`.

@@ -2,11 +2,15 @@ package dev.shunt.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All sources run on one node, so none may keep much. */
 class ScoutedRecordsTest {
@@ -31,6 +35,24 @@ class ScoutedRecordsTest {
         add(200);
 
         assertThat(scouted.between("t", 0, 0, 200)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A Debezium source that keeps up can stop on a compacted topic that is written in Kafka's transactions",
+            withExceptions = AssertionError.class)
+    void thoseOfACommittedTransactionAreKeptToo() {
+        short epoch = 0;
+        scouted.keepThoseOf("t");
+        Stream.of(
+                        MemoryRecords.withTransactionalRecords(
+                                Compression.NONE, 7, epoch, 0, new SimpleRecord(0, new byte[1])),
+                        MemoryRecords.withEndTransactionMarker(
+                                1, 0, 0, 7, epoch, new EndTransactionMarker(ControlRecordType.COMMIT, 0)))
+                .forEach(records -> scouted.add(PARTITION, records.firstBatch(), 0));
+
+        assertThat(scouted.between("t", 0, 0, 2)).hasSize(1);
     }
 
     private void add(int records) {
