@@ -40,3 +40,8 @@ Their tester found both.
 Open, and found by the same tester. The scout keeps no record of a Kafka transaction, as that may be aborted. So in Connect's exactly-once mode, compaction can still fall into the second by which the
 source follows its scout, and it stops. Keeping them until their marker would mend it; that was not tried. The check on holes stays, as without it a stale value is stored silently.
 `ScoutedRecordsTest.thoseOfACommittedTransactionAreKeptToo`.
+
+The same happened at 3 MB a second without transactions, as 2 MiB then hold less than the source's delay (`aSecondOfABusyTopicIsKept`). One limit for all sources of a node would mend that; it was not tried.
+
+**Why the check is not undone.** It causes these two stops and the needless rejects above, which builds before it do not have. But each needs a record that was compacted unread, and in just that case
+those builds may store a value that the origin never had together with the rest of its row, and call it fresh. A stop is the lesser harm.

@@ -1,5 +1,7 @@
 # P3: a Kafka source took 6 to 21 s to read again after a failover
 
+**Found by** the promise check.
+
 **How it showed.** `promises/run ./shunt kafka`, on a machine with several times more work than cores. Twice the source also gave up on `describeConfigs`,
 though the broker was up.
 

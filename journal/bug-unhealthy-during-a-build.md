@@ -1,5 +1,7 @@
 # A cluster was not `healthy` for as long as a backfill computed
 
+**Found by** the promise check.
+
 **How it showed.** The promise check (P50) restarted a follower during a slow backfill. Two minutes later the node was up, voted and had no
 replica behind, but it led no shard and `healthy` was false. Without a migration that takes 5 s. A rolling upgrade waits for it. `40f579d` does the same.
 

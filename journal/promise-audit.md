@@ -819,3 +819,13 @@ counted on into the next generation. What it took for the saved backfill were 31
 **(ax) is an error of the judge.** P3 excuses a view that is mid-rebuild, whoever began the rebuild. [The page on rebuilds](../docs/rebuilds.md#views-that-are-set-aside) lets a person's migration be that rebuild,
 and `Restarts.paced` then lifts its share of the processors. With seed 60611 that migration filled the view for 37 of the 40 s, and readers were told that it was catching up. The judge should also count a migration
 that is filling all the views that are set aside. It was not changed, and such a change would not excuse the 45 and 71 s of (ba).
+
+## 2027-01-06: testers, and the full tests
+Three testers took the core, the clients and connectors, and the operator's tools at 29c7efa4. They reported 22 new bugs, of which only one was in the core, and that lost nothing.
+Further testers then took each fix and most of its repairs, and found more, many of them caused by a fix. Each bug's file says who found it. What is still open is in the README.
+
+| `.ci/run` at | Result |
+|---|---|
+| 5c491d5e | Passed |
+| a51ca553 | Failed: a test that was expected to fail passed, as its bug had just been fixed |
+| bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged, and no fix was tried |

@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGStatement;
 
 /** When a portal starts and ends, and what else depends on the order of a connection's messages. */
 class PortalTest {
@@ -141,6 +147,34 @@ class PortalTest {
     void aRequestForRoundedFloatsIsRefused() throws IOException {
         assertThat(query("SET extra_float_digits = 3")).isEqualTo("CZ:I");
         assertThat(query("SET extra_float_digits = 0")).isEqualTo("E(0A000)Z:I");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The unnamed portal outlives a simple query", withExceptions = AssertionError.class)
+    void aSimpleQueryEndsTheUnnamedPortal() throws IOException {
+        query("BEGIN");
+        bind("", "INSERT INTO item (id) VALUES (4)");
+        query(IDS);
+        assertThat(execute("", 0)).isEqualTo("E(34000)Z:E");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A prepared statement reads a time without a zone again, in the connection's new zone",
+            withExceptions = AssertionError.class)
+    void aPreparedTimeKeepsTheZoneInWhichItWasWritten() throws SQLException {
+        try (PreparedStatement time = other.prepareStatement("SELECT extract(epoch FROM '2020-01-01'::timestamptz)")) {
+            time.unwrap(PGStatement.class).setPrepareThreshold(1);
+            var seconds = new HashSet<Long>();
+            for (String zone : List.of("UTC", "Asia/Tokyo")) {
+                Postgres.execute(other, "SET TIME ZONE '" + zone + "'");
+                try (ResultSet row = time.executeQuery()) {
+                    row.next();
+                    seconds.add(row.getLong(1));
+                }
+            }
+            assertThat(seconds).hasSize(1);
+        }
     }
 
     private void cancelClient() throws SQLException {

@@ -55,6 +55,17 @@ class ScoutedRecordsTest {
         assertThat(scouted.between("t", 0, 0, 2)).hasSize(1);
     }
 
+    /** A limit that all sources of a node share would allow both this and the little that many may keep. */
+    @Test
+    @ExpectedToFail(
+            value = "A Debezium source that keeps up with 3 MB a second of a compacted topic can stop",
+            withExceptions = AssertionError.class)
+    void aSecondOfABusyTopicIsKept() {
+        add(30);
+
+        assertThat(scouted.between("t", 0, 0, 30)).hasSize(30);
+    }
+
     private void add(int records) {
         scouted.keepThoseOf("t");
         for (long offset = 0; offset < records; offset++) {
