@@ -23,3 +23,7 @@ It takes nobody else's without a number, but now waits for that planning, and na
 **Test.** `UnansweredRequestsTest`.
 
 **Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning, and one author's applies are planned one at a time. On a coordinator of an earlier release `cancel` is as before.
+
+## What is left
+The last tester killed the coordinator during such a wait. `Arrival` is only in its memory, so the next one took the request for new, and dropped the colleague's table. The request would have to name
+the version that was live when it was first sent; that was not tried. A folder with a base is not affected, nor a plan that was confirmed or saved. `UnansweredRequestsTest.norIfTheCoordinatorDiesWhileItWaits`.

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command may be stopped while its request is planned, and the next one must not overlook that request. */
 class UnansweredRequestsTest {
@@ -80,6 +81,25 @@ class UnansweredRequestsTest {
 
         assertThat(rehearsal.await(waiting).problem())
                 .hasValueSatisfying(problem -> assertThat(problem.message()).contains("extra", "by bob"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A folder without a base that is sent again after a failover undoes what was made since it was first sent",
+            withExceptions = AssertionError.class)
+    void norIfTheCoordinatorDiesWhileItWaits() {
+        slowDownPlanning();
+        var _ = beginAndStopInPlanning();
+        var waiting = cluster.operator.offerPlain("ann");
+        rehearsal.world.runFor(Duration.ofMillis(100));
+        rehearsal.await(cluster.operator.offerInAView("extra", "SELECT * FROM orders", PLAIN, "bob"));
+
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+
+        assertThat(rehearsal.await(waiting).migration())
+                .as("the migration that drops extra")
+                .isEmpty();
     }
 
     /** The later one may take it back, and can be told so only once it is in the journal. */
