@@ -24,6 +24,6 @@ It takes nobody else's without a number, but now waits for that planning, and na
 
 **Cost.** A new procedure, `withdraw`. `cancel`, `wait` and "No changes" can take as long as that planning, and one author's applies are planned one at a time. On a coordinator of an earlier release `cancel` is as before.
 
-## What is left
-The last tester killed the coordinator during such a wait. `Arrival` is only in its memory, so the next one took the request for new, and dropped the colleague's table. The request would have to name
-the version that was live when it was first sent; that was not tried. A folder with a base is not affected, nor a plan that was confirmed or saved. `UnansweredRequestsTest.norIfTheCoordinatorDiesWhileItWaits`.
+## After a failover
+The last tester killed the coordinator during such a wait. `Arrival` was only in its memory, so the next one took the request for new, and dropped the colleague's table. A request now names
+the version that was live when it was first sent. That adds an optional field to `apply` and to the reply of `revision`. `UnansweredRequestsTest.norIfTheCoordinatorDiesWhileItWaits`.

@@ -114,8 +114,8 @@ public final class AdminClient implements AutoCloseable {
 
     /** Asking first which revision it is to follow spares sending the definitions twice. */
     public ApplyReply apply(MigrationApi.ApplyRequest request) {
-        return applyAfter(
-                request, call(MigrationApi.REVISION, Procedure.NOTHING, QUICK).number());
+        MigrationApi.Revision now = call(MigrationApi.REVISION, Procedure.NOTHING, QUICK);
+        return applyAfter(request.firstSentAt(now.liveVersion()), now.number());
     }
 
     private ApplyReply applyAfter(MigrationApi.ApplyRequest request, long revision) {

@@ -137,7 +137,8 @@ public interface MigrationApi {
             Optional<Long> after,
             Optional<String> message,
             Optional<String> commit,
-            boolean noWait) {
+            boolean noWait,
+            @Since(2) Optional<Long> sentAtVersion) {
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
             return new ApplyRequest(
                     plan,
@@ -148,7 +149,8 @@ public interface MigrationApi {
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
-                    false);
+                    false,
+                    Optional.empty());
         }
 
         /**
@@ -161,12 +163,26 @@ public interface MigrationApi {
         }
 
         public ApplyRequest expecting(Optional<Expectation> seen) {
-            return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait);
+            return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait, sentAtVersion);
+        }
+
+        /** The version that was live when it was first sent stays with it, as a new coordinator does not know since when it waits. */
+        public ApplyRequest firstSentAt(Optional<Long> version) {
+            return new ApplyRequest(plan, token, author, expected, revert, after, message, commit, noWait, version);
         }
 
         public ApplyRequest following(long revision) {
             return new ApplyRequest(
-                    plan, token, author, expected, revert, Optional.of(revision), message, commit, noWait);
+                    plan,
+                    token,
+                    author,
+                    expected,
+                    revert,
+                    Optional.of(revision),
+                    message,
+                    commit,
+                    noWait,
+                    sentAtVersion);
         }
     }
 
@@ -201,9 +217,9 @@ public interface MigrationApi {
      * It changes whenever a request that was sent earlier must no longer take effect. Its lower half grows when a migration
      * is entered in the journal, swaps or ends. The upper half changes with each request that is taken up, and with the coordinator.
      */
-    record Revision(long number) {
-        public static Revision of(long ofJournal, int fence) {
-            return new Revision((long) fence << Integer.SIZE | ofJournal);
+    record Revision(long number, @Since(2) Optional<Long> liveVersion) {
+        public static Revision of(long ofJournal, int fence, long liveVersion) {
+            return new Revision((long) fence << Integer.SIZE | ofJournal, Optional.of(liveVersion));
         }
 
         /** A request that follows only this is valid until the journal moves on. */

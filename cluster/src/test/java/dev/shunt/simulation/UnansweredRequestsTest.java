@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command may be stopped while its request is planned, and the next one must not overlook that request. */
 class UnansweredRequestsTest {
@@ -84,10 +83,6 @@ class UnansweredRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A folder without a base that is sent again after a failover undoes what was made since it was first sent",
-            withExceptions = AssertionError.class)
     void norIfTheCoordinatorDiesWhileItWaits() {
         slowDownPlanning();
         var _ = beginAndStopInPlanning();

@@ -176,7 +176,8 @@ final class Applier {
                     Optional.empty(),
                     message.or(change::message),
                     commit.or(change.commit()::join),
-                    noWait));
+                    noWait,
+                    Optional.empty()));
             if (reply.migration().isEmpty()) {
                 tracker.ifPresent(base -> base.nothingBegan(token));
             }

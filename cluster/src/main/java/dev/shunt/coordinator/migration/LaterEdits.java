@@ -22,7 +22,7 @@ final class LaterEdits {
 
     /** True also if the history no longer tells. Migrations that the author had started, and knew of, do not count. */
     static boolean overlap(Expectation expected, Edits edits, Journal journal) {
-        List<MigrationReport> later = since(expected, journal);
+        List<MigrationReport> later = since(expected.version(), journal);
         if (later.size() < journal.live().number() - expected.version()) {
             return true;
         }
@@ -35,12 +35,12 @@ final class LaterEdits {
     }
 
     /**
-     * The migrations that went live after the plan was made, whenever they began. Each made one version. So does a rebuild
+     * The migrations that went live after that version, whenever they began. Each made one version. So does a rebuild
      * that is rolled back, which can only make this reach too far back.
      */
-    static List<MigrationReport> since(Expectation expected, Journal journal) {
+    static List<MigrationReport> since(long version, Journal journal) {
         List<MigrationReport> all = wentLive(journal);
-        int versions = Math.clamp(journal.live().number() - expected.version(), 0, all.size());
+        int versions = Math.clamp(journal.live().number() - version, 0, all.size());
         return all.subList(all.size() - versions, all.size());
     }
 

@@ -21,7 +21,10 @@ public final class RequestFence {
 
     public Revision revision() {
         int fence = 1 + Math.floorMod(term.number() * REQUESTS_BETWEEN_TERMS + requests, Integer.MAX_VALUE);
-        return Revision.of(term.state().journal().revision(), fence);
+        return Revision.of(
+                term.state().journal().revision(),
+                fence,
+                term.state().journal().live().number());
     }
 
     /** The journal's part alone is for senders that never send a copy by another way, such as the cluster itself. */

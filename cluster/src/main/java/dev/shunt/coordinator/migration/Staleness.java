@@ -22,7 +22,7 @@ final class Staleness {
                 && Expectation.fingerprintOf(journal.live().sources()).equals(expected.fingerprint())) {
             return Optional.empty();
         }
-        String since = LaterEdits.since(expected, journal).stream()
+        String since = LaterEdits.since(expected.version(), journal).stream()
                 .map(Staleness::describe)
                 .collect(Collectors.joining());
         return Optional.of(

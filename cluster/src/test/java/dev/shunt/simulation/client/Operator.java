@@ -124,7 +124,9 @@ public final class Operator {
     /** Applies the plain graph as a whole folder. It may be refused, and is not followed. */
     public CompletableFuture<ApplyReply> offerPlain(String author) {
         var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, true, Optional.empty()));
-        return apply(ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), author));
+        var request = ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), author);
+        return run(MigrationApi.REVISION, Procedure.NOTHING)
+                .thenCompose(now -> apply(request.firstSentAt(now.liveVersion())));
     }
 
     /** Edits nothing, and so at most builds views again that are set aside. */

@@ -79,7 +79,8 @@ final class Reverts {
                         Optional.of(revision),
                         Optional.of(message),
                         Optional.empty(),
-                        false));
+                        false,
+                        Optional.empty()));
         if (offered.size() > PLANS_KEPT) {
             offered.pollFirstEntry();
         }
