@@ -829,5 +829,10 @@ Further testers then took each fix and most of its repairs, and found more, many
 | 5c491d5e | Passed |
 | a51ca553 | Failed: a test that was expected to fail passed, as its bug had just been fixed |
 | bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged, and no fix was tried |
+| ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm`, by an error of the simulation's audit |
+
+**Seed 41** rolled a migration back "without cause". `HeavyWrites` makes every write to one live store too much, and that migration filled the store in place. So the fault struck its backfill, in an epoch with
+no client's write and a piece of one row. [Such a migration is rolled back](../docs/rebuilds.md), rightly. The audit now allows that only with this reason, if the fault last struck in an epoch without writes,
+and in a store that the migration fills. Seeds, faults and timing are unchanged.
 
 **The referee's failovers at the full rate**, on `parcels` with seed 611, beside the full tests and just after 9420f857: 0 wrong, and the longest lag was 7.4 s. It held 22,445 of the 60,000 changes a second, and so exited with 1.

@@ -4,6 +4,7 @@ import static dev.shunt.audit.checks.Violation.Promise.ADMITTED_MEANS_FINISHED;
 import static dev.shunt.audit.checks.Violation.Promise.COMMANDS;
 import static dev.shunt.audit.checks.Violation.Promise.REFUSED_MEANS_UNCHANGED;
 
+import dev.shunt.audit.history.Call.Outcome;
 import dev.shunt.audit.history.EndedMigrations;
 import dev.shunt.audit.history.Event.Command;
 import dev.shunt.audit.history.Event.Migration;
@@ -61,7 +62,8 @@ record Admissions(History history, Findings findings) {
     private boolean metACopy(Command command) {
         List<Point> points = history.snapshots().stream().map(Read::point).toList();
         return history.all(Write.class).stream()
-                .filter(write -> write.copies() && write.call().start() < command.end())
+                .filter(write -> write.copies() && write.call().outcome() != Outcome.FAILED)
+                .filter(write -> write.call().start() < command.end())
                 .flatMap(write -> points.stream()
                         .filter(point -> point.head(write.lane()) >= write.seq())
                         .map(Point::seenAt)
