@@ -15,7 +15,7 @@ A folder without a base that has other edits still keeps what other authors make
 At first it also kept its own author's edits of views, so a pipeline that deployed a commit, and then its revert with one more change, was left with the first.
 
 A tester later found one more way: the folder went back to an edit that was still running, with a later one queued behind it. It attached to the first, and exited with 0.
-That is refused too (`goingBackToAnUnfinishedEditIsRefusedWhileALaterOneIsQueued`).
+That is refused too (`goingBackToAnUnfinishedEditIsRefusedWhileALaterOneIsQueued`). So is attaching to a colleague's later migration, which the next tester found.
 
 **Test.** `SecondThoughtsIT.takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt` and `takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo`.
 

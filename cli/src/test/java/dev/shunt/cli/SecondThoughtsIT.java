@@ -213,6 +213,19 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void soIsTakingAnEditBackWithTheFolderOfAColleaguesLaterMigration() {
+        apply(orders(", note TEXT", 0), LOSSY);
+        apply(orders(", note TEXT", 1), HOLD);
+        long own = begin(request(orders("", 0), LOSSY), "ann").id();
+        PlanRequest shared = request(orders(", note TEXT", 2), LOSSY);
+        long bobs = begin(shared, "bob").id();
+
+        assertThat(send(shared, "ann").problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("shunt cancel " + own));
+        assertThat(begin(shared, "bob").id()).isEqualTo(bobs);
+    }
+
+    @Test
     void takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo() {
         String good = orders("", 0);
         apply(good, LOSSY);

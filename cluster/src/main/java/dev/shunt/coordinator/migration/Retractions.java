@@ -35,22 +35,28 @@ final class Retractions {
                 .findFirst();
     }
 
-    /** For a request that would attach to a migration, and so takes back what its folder has sent since. */
+    /** For a request that would attach to a migration, and so takes back all else that its folder has sent. */
     static Optional<String> refusalToAttach(ApplyRequest request, long migration, Journal journal) {
-        List<Unfinished> later = Unfinished.in(journal)
-                .filter(other -> other.id() > migration && !other.submission().hold())
+        List<Unfinished> own = Unfinished.in(journal)
+                .filter(other -> other.id() != migration && !other.submission().hold())
                 .filter(other -> request.plan()
                         .edits()
                         .map(edits -> edits.ownMigrations().contains(other.id()))
                         .orElseGet(
                                 () -> request.author().equals(other.submission().author())))
                 .toList();
-        if (later.isEmpty()) {
+        if (own.isEmpty()) {
             return Optional.empty();
         }
         var folder = new GraphText(request.plan().sources());
-        return later.stream()
+        // What an earlier one does to these is overwritten anyway.
+        Set<String> edited = Unfinished.in(journal)
+                .filter(other -> other.id() == migration)
+                .flatMap(attached -> attached.edits().stream().map(DefinitionEdit::name))
+                .collect(Collectors.toSet());
+        return own.stream()
                 .flatMap(other -> other.edits().stream()
+                        .filter(edit -> other.id() > migration || !edited.contains(edit.name()))
                         .filter(edit -> !folder.sqlOf(edit.name()).equals(edit.sqlAfter()))
                         .map(edit -> inWords(other, edit)))
                 .findFirst();
