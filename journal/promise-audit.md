@@ -836,3 +836,21 @@ no client's write and a piece of one row. [Such a migration is rolled back](../d
 and in a store that the migration fills. Seeds, faults and timing are unchanged.
 
 **The referee's failovers at the full rate**, on `parcels` with seed 611, beside the full tests and just after 9420f857: 0 wrong, and the longest lag was 7.4 s. It held 22,445 of the 60,000 changes a second, and so exited with 1.
+
+## 2027-01-06: the whole list at ea694be8
+
+Someone who wrote none of the code ran all 36 once, with `--seed 81297`, seven at a time, beside CI. The load was 66 to 185 on 32 cores. The list of promises and the checks were unchanged, and none was repeated.
+**There was no wrong answer and no lost write. 35 held, and `pauses` broke P5 and P34.** Later commits were not checked by this run.
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `pauses` | 5,245 | 13,176 | 10 | 8.1, 9.3 | **P5 and P34 broken** (bd) |
+| The other 22 scenarios | 56,206 | 76,897 | 319 | 6.6, 8.6 | Held |
+| `self_check` | 644 | 813 | 2 | 3.1, 2.6 | Held, and all 30 doctored records were caught |
+| Twelve short probes | | | | | Held |
+
+**(bd) A green change with a share of 8% had not ended after 240 s**, as in (am). It had not hung. It resumed after both pauses of the coordinator, never stood still for much over 3 s, and was at 84% when `apply` was given up, so its end was not seen.
+It had no window, and was admitted with an estimate of 159 s and a bound of 577 s. So the judge gave up within the bound, but it stands as broken. No known issue covers it.
+- Its first backfill read 5,200 rows a second. The second, of the view below, read only 1,100, where 21 s had been estimated for all of it. We put that down to the load, but did not trace it.
+  The same kind of change in `pauses` read 5,100 and 2,000 at c411eed7, where it also passed 240 s, and 22,700 and 19,700 at 29c7efa4. The code that paces and estimates backfills has not changed since 5c491d5e.
+- `apply` said "3.3k rows/s" and "about 44 s left" while the migration advanced by about 1,200 rows a second.
