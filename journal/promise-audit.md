@@ -854,3 +854,8 @@ It had no window, and was admitted with an estimate of 159 s and a bound of 577 
 - Its first backfill read 5,200 rows a second. The second, of the view below, read only 1,100, where 21 s had been estimated for all of it. We put that down to the load, but did not trace it.
   The same kind of change in `pauses` read 5,100 and 2,000 at c411eed7, where it also passed 240 s, and 22,700 and 19,700 at 29c7efa4. The code that paces and estimates backfills has not changed since 5c491d5e.
 - `apply` said "3.3k rows/s" and "about 44 s left" while the migration advanced by about 1,200 rows a second.
+
+## 2027-01-06: after that check
+Two fixes came later, both to how an `apply` is taken up. After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
+Not run in this round's last days: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
+and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.

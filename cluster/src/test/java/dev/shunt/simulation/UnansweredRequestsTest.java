@@ -6,12 +6,14 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Operator;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command may be stopped while its request is planned, and the next one must not overlook that request. */
 class UnansweredRequestsTest {
@@ -94,6 +96,27 @@ class UnansweredRequestsTest {
 
         assertThat(rehearsal.await(waiting).migration())
                 .as("the migration that drops extra")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An apply is refused needlessly if a rebuild's rollback ends while it is planned",
+            withExceptions = AssertionError.class)
+    void aRebuildThatWasRolledBackMeanwhileIsNoObstacle() {
+        Rehearsal rebuilding = Change.REBUILD.rehearsal(1);
+        Operator operator = rebuilding.cluster.operator;
+        rebuilding.cluster.traffic.stop();
+        rebuilding.world.runFor(Duration.ofSeconds(5));
+        rebuilding.await(operator.offerInAView("extra", "SELECT * FROM customers", PLAIN, "bob"));
+        long sentAt = rebuilding.cluster.state().journal().live().number();
+        var _ = rebuilding.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, _ -> rebuilding.cancelNow());
+        rebuilding.migrate(Change.REBUILD.target());
+
+        assertThat(rebuilding
+                        .await(operator.offerPlain("ann", Optional.of(sentAt)))
+                        .problem())
+                .as("the refusal")
                 .isEmpty();
     }
 

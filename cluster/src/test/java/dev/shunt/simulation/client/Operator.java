@@ -123,10 +123,13 @@ public final class Operator {
 
     /** Applies the plain graph as a whole folder. It may be refused, and is not followed. */
     public CompletableFuture<ApplyReply> offerPlain(String author) {
+        return run(MigrationApi.REVISION, Procedure.NOTHING).thenCompose(now -> offerPlain(author, now.liveVersion()));
+    }
+
+    public CompletableFuture<ApplyReply> offerPlain(String author, Optional<Long> sentAtVersion) {
         var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, true, Optional.empty()));
         var request = ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), author);
-        return run(MigrationApi.REVISION, Procedure.NOTHING)
-                .thenCompose(now -> apply(request.firstSentAt(now.liveVersion())));
+        return apply(request.firstSentAt(sentAtVersion));
     }
 
     /** Edits nothing, and so at most builds views again that are set aside. */
