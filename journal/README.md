@@ -190,6 +190,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
 - [A saved plan dropped a later table with the same text](bug-saved-plan-drops-a-later-table.md)
 - [A suspended restore woke up and dropped later tables](bug-suspended-restore.md)
+- [A heavy write during a backfill rolled the migration back](bug-buffered-write-ends-a-migration.md)
 - [A cancelled rebuild showed no progress on its way back](bug-rollback-shows-no-progress.md)
 - [A large `UPDATE` starved behind the loads that came after it](bug-statement-starves-behind-loads.md)
 - [`shunt up` hung for minutes while a view was set aside](bug-up-races-with-flush.md)

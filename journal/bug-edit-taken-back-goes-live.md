@@ -16,6 +16,7 @@ At first it also kept its own author's edits of views, so a pipeline that deploy
 
 A tester later found one more way: the folder went back to an edit that was still running, with a later one queued behind it. It attached to the first, and exited with 0.
 That is refused too (`goingBackToAnUnfinishedEditIsRefusedWhileALaterOneIsQueued`). So is attaching to a colleague's later migration, which the next tester found.
+That fix at first refused a folder which had merely edited the earlier edit again (`aFolderThatHasEditedItsEarlierEditAgainStillAttaches`).
 
 **Test.** `SecondThoughtsIT.takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt` and `takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo`.
 

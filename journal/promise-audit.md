@@ -829,11 +829,10 @@ Further testers then took each fix and most of its repairs, and found more, many
 | 5c491d5e | Passed |
 | a51ca553 | Failed: a test that was expected to fail passed, as its bug had just been fixed |
 | bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged, and no fix was tried |
-| ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm`, by an error of the simulation's audit |
+| ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm` |
 
-**Seed 41** rolled a migration back "without cause". `HeavyWrites` makes every write to one live store too much, and that migration filled the store in place. So the fault struck its backfill, in an epoch with
-no client's write and a piece of one row. [Such a migration is rolled back](../docs/rebuilds.md), rightly. The audit now allows that only with this reason, if the fault last struck in an epoch without writes,
-and in a store that the migration fills. Seeds, faults and timing are unchanged.
+**Seed 41** rolled a migration back "without cause". We first took that for an error of the simulation's audit, and let the audit allow it. The reviewer of that change showed that
+[the system was at fault](bug-buffered-write-ends-a-migration.md). The audit is again as it was, and the seed passes with the fix.
 
 **The referee's failovers at the full rate**, on `parcels` with seed 611, beside the full tests and just after 9420f857: 0 wrong, and the longest lag was 7.4 s. It held 22,445 of the 60,000 changes a second, and so exited with 1.
 
@@ -856,6 +855,6 @@ It had no window, and was admitted with an estimate of 159 s and a bound of 577 
 - `apply` said "3.3k rows/s" and "about 44 s left" while the migration advanced by about 1,200 rows a second.
 
 ## 2027-01-06: after that check
-Two fixes came later, both to how an `apply` is taken up. After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
+Later came three fixes to how an `apply` is taken up, and [one for a write during a backfill](bug-buffered-write-ends-a-migration.md). After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
 Not run in this round's last days: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
 and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.

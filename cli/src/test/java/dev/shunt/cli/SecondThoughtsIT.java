@@ -226,6 +226,19 @@ class SecondThoughtsIT {
     }
 
     @Test
+    void aFolderThatHasEditedItsEarlierEditAgainStillAttaches() {
+        apply(orders("", 0), LOSSY);
+        apply(orders("", 1), HOLD);
+        long earlier = begin(request(orders("", 2), LOSSY), "ann").id();
+        String more = "CREATE MATERIALIZED VIEW more AS SELECT id FROM large;";
+        PlanRequest selected =
+                request(orders("", 3) + more, LOSSY).with(edits(orders("", 3), orders("", 3) + more, List.of(earlier)));
+        long later = begin(selected, "ann").id();
+
+        assertThat(begin(selected, "ann").id()).isEqualTo(later);
+    }
+
+    @Test
     void takingBackAnEditOfAViewBesideAnotherEditIsRefusedToo() {
         String good = orders("", 0);
         apply(good, LOSSY);

@@ -3,19 +3,11 @@ package dev.shunt.simulation;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.guard.EpochGuard;
-import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.EpochId;
-import dev.shunt.protocol.ToWorker;
-import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /** Now and then makes the next write to some live store too much for an epoch, until the cluster has reacted. */
 final class HeavyWrites implements Observer {
@@ -23,13 +15,8 @@ final class HeavyWrites implements Observer {
     private static final long FAR_TOO_MANY_ENTRIES = 1L << 40;
     private static final int NONE = -1;
 
-    private record Strike(int space, EpochId epoch) {}
-
     private final SimulatedCluster cluster;
     private final World world;
-    private final Set<EpochId> epochsWithWrites = new HashSet<>();
-    private Optional<EpochId> latestEpoch = Optional.empty();
-    private Optional<Strike> lastStrike = Optional.empty();
     private int overwhelmedSpace = NONE;
     private boolean over;
 
@@ -37,7 +24,6 @@ final class HeavyWrites implements Observer {
         this.cluster = cluster;
         world = cluster.world;
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
-        cluster.audits.migrations().expectUnbuildable(this::struckOnlyTheBackfillOf);
         world.watch(this);
         world.after(world.upTo(LONGEST_GAP), this::chooseStore);
     }
@@ -61,19 +47,8 @@ final class HeavyWrites implements Observer {
     }
 
     @Override
-    public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-        if (request instanceof ToWorker.RunEpoch run) {
-            latestEpoch = Optional.of(run.epoch());
-            if (run.writes().stream().anyMatch(writes -> writes.rows() > 0)) {
-                epochsWithWrites.add(run.epoch());
-            }
-        }
-    }
-
-    @Override
     public void writing(int space) {
         if (space == overwhelmedSpace) {
-            lastStrike = latestEpoch.map(epoch -> new Strike(space, epoch));
             EpochGuard.countEntries(FAR_TOO_MANY_ENTRIES, 0);
         }
     }
@@ -85,18 +60,6 @@ final class HeavyWrites implements Observer {
             // If it stays, even the replay up to the freeze may fail.
             overwhelmedSpace = world.chance(0.9) ? NONE : overwhelmedSpace;
         }
-    }
-
-    /** A backfill in place writes to a live store too. In an epoch that has no client's write, the fault can only have struck that. */
-    private boolean struckOnlyTheBackfillOf(RunningMigration migration) {
-        return lastStrike
-                .filter(strike -> !epochsWithWrites.contains(strike.epoch))
-                .filter(strike -> migration.plan().transition().stores().stream()
-                        .anyMatch(store -> store.id().number() == strike.space
-                                && store instanceof Store.Derived derived
-                                && derived.inputs().stream()
-                                        .anyMatch(input -> input.fill().isPresent())))
-                .isPresent();
     }
 
     private void chooseStore() {

@@ -7,6 +7,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -22,6 +23,7 @@ import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +76,7 @@ final class EpochFailureHandler {
     private final DeferredWrites deferred;
     private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
+    private final BufferedWrites buffered = new BufferedWrites();
     private final Splits splits = new Splits();
     private Optional<Epoch> running = Optional.empty();
     private boolean withinTransaction;
@@ -109,7 +112,8 @@ final class EpochFailureHandler {
     }
 
     /** The epoch that ends at this point attaches a backfill. */
-    void attaching(CommitPoint point) {
+    void attaching(CommitPoint point, Collection<BackfillId> backfills) {
+        buffered.attaching(backfills, term.state().journal().dataflow());
         deferred.attaching(point);
     }
 
@@ -203,6 +207,13 @@ final class EpochFailureHandler {
                     ids,
                     pieces.mostRows());
             return CompletableFuture.completedFuture(null);
+        }
+        if (migrations.stream().allMatch(RunningMigration::canBeRequeued)
+                && buffered.takeTheBlame(stores, term.state().journal().dataflow(), ids)) {
+            return blame(
+                    stores,
+                    SetAside.Cause.HEAVY_WRITE,
+                    "a write during its backfill changes too many of its rows at once, or takes too long or too much memory");
         }
         return cannotGoOn(
                 stores,

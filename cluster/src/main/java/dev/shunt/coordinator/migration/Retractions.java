@@ -56,8 +56,10 @@ final class Retractions {
                 .collect(Collectors.toSet());
         return own.stream()
                 .flatMap(other -> other.edits().stream()
-                        .filter(edit -> other.id() > migration || !edited.contains(edit.name()))
-                        .filter(edit -> !folder.sqlOf(edit.name()).equals(edit.sqlAfter()))
+                        .filter(edit -> other.id() > migration
+                                ? !folder.sqlOf(edit.name()).equals(edit.sqlAfter())
+                                : !edited.contains(edit.name())
+                                        && folder.sqlOf(edit.name()).equals(edit.sqlBefore()))
                         .map(edit -> inWords(other, edit)))
                 .findFirst();
     }

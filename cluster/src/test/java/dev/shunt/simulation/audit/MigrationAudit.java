@@ -12,7 +12,6 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
-import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.protocol.Publication;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -69,7 +67,6 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> holds = new HashSet<>();
     private final Set<Long> reportedHeld = new TreeSet<>();
     private final Set<SetAside.Cause> expectedCauses = EnumSet.noneOf(SetAside.Cause.class);
-    private Predicate<RunningMigration> unbuildable = _ -> false;
     private boolean anySetAside;
     private boolean expectsReplanning;
     private boolean expectsOtherSemantics;
@@ -97,11 +94,6 @@ public final class MigrationAudit implements Observer {
         String token = requesting(Definition.PLAIN);
         onlyEdits.put(token, Set.of());
         return token;
-    }
-
-    /** For migrations of whose own backfill a fault has made single rows too much. Those are rightly rolled back. */
-    public void expectUnbuildable(Predicate<RunningMigration> struck) {
-        unbuildable = struck;
     }
 
     public void cancelling(long migration) {
@@ -278,12 +270,6 @@ public final class MigrationAudit implements Observer {
                                 || (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE)
                                         && mending.contains(step.migration())
                                         && isAboutSettingAside(step.reason()))
-                                || (step.reason().contains("because one row changes too many")
-                                        && commit.before()
-                                                .journal()
-                                                .running(step.migration())
-                                                .filter(unbuildable)
-                                                .isPresent())
                                 || isOwnRebuildMakingWay(step)
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",

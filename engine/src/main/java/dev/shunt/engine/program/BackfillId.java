@@ -2,6 +2,7 @@ package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,6 +13,12 @@ public record BackfillId(int store, int fill) implements Comparable<BackfillId> 
         return dataflow.stores().stream()
                 .flatMap(store -> store instanceof Store.Derived derived ? of(derived).stream() : Stream.empty())
                 .toList();
+    }
+
+    /** The store's backfill, if its rows are simply put under it. All changes that the store then applies come from writes. */
+    public static Optional<BackfillId> ifPutUnder(StoreId store, Dataflow dataflow) {
+        var order = new BackfillOrder(dataflow);
+        return order.idOf(store).filter(order::takesNoBuiltRows);
     }
 
     /** Empty if none of the store's inputs has a fill. */

@@ -61,6 +61,12 @@ final class BackfillOrder {
         return asChanges.contains(backfill);
     }
 
+    /** Whether no built row ever reaches the store as a change. */
+    boolean takesNoBuiltRows(BackfillId backfill) {
+        return !asChanges.contains(backfill)
+                && arriving.get(new StoreId(backfill.store())).isEmpty();
+    }
+
     private void add(Store.Derived store) {
         Set<BackfillId> waits = new HashSet<>();
         boolean startsEmpty = store.forkOf().isEmpty();
