@@ -16,3 +16,6 @@ The same `INSERT` just before the `apply` did no harm.
 ## What is left
 The coordinator cannot tell the two kinds of piece apart where built rows are applied as changes too, as in a patch; that is first planned again in bulk, if it can be. Nor does a new coordinator know
 what was attached before it. And the fourth such write ends the migration. The shard would have to say which kind it was applying; that was not tried.
+
+The fix's tester showed that it does not cover the cluster's own rebuild, which is never queued again. That is rolled back as before, and the view fails with `53100`, and with advice that is untrue,
+until the next try builds it about 20 s later. No fix was tried.

@@ -858,3 +858,5 @@ It had no window, and was admitted with an estimate of 159 s and a bound of 577 
 Later came three fixes to how an `apply` is taken up, and [one for a write during a backfill](bug-buffered-write-ends-a-migration.md). After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
 Not run in this round's last days: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
 and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.
+
+At fd2249aa, 20 of the 21 probes on lost data passed. That of S1 could not run, for want of a Python module.
