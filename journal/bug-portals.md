@@ -27,9 +27,12 @@ Queries and writes were parsed only as each was bound. Every message forgot any 
 **Cost.** No format changes. A bound query pins its snapshot until it is read or closed, and an error in starting it answers Bind, not Execute.
 All statements of a string but the first are parsed twice. The held rest of a `FETCH` counts as a query's memory.
 
+## The unnamed portal outlived a simple query
+The fix's tester found that a bound `INSERT` could still be run after a simple query, which in PostgreSQL takes the place of the unnamed portal and statement.
+It now does so here too. `PortalTest.aSimpleQueryEndsTheUnnamedPortal` and `aSimpleQueryEndsTheUnnamedStatement` failed before.
+
 ## What is left
-The fix's tester compared 886 random scripts and four drivers with PostgreSQL, and saw no wrong row. These differences remain, and no fix was tried. The first two have tests that are expected to fail.
-- A prepared statement reads a `timestamptz` literal again after `SET TIME ZONE`. PostgreSQL keeps the first value.
-- The unnamed portal outlives a simple query.
+That tester compared 886 random scripts and four drivers with PostgreSQL, and saw no wrong row, but for [a prepared time](bug-prepared-time-changed-its-zone.md).
+These differences remain, and no fix was tried. The first has a test that is expected to fail.
 - Execute and Close do not reach a cursor of `DECLARE`, so asyncpg's `cursor.forward()` gives `34000`. `DECLARE` in a string of several statements needs `BEGIN`.
 - A `ROLLBACK` that was bound earlier, and an empty statement, are accepted in an aborted transaction. `CLOSE` ends a `FETCH` that was read in part.

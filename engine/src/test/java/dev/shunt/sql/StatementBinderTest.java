@@ -8,6 +8,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Typing;
 import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
@@ -141,7 +142,7 @@ class StatementBinderTest {
         assertThat(sample.bind("SELECT id FROM t WHERE id = $1 LIMIT 1").needsValues())
                 .isFalse();
         var query = (BoundStatement.Query) StatementBinder.bind(
-                sql, sample.memory().catalog(), Zone.UTC, List.of(Type.INT, Type.BIGINT), List.of(2L, 3L));
+                sql, sample.memory().catalog(), new Typing(Zone.UTC), List.of(Type.INT, Type.BIGINT), List.of(2L, 3L));
         assertThat(sample.memory().query(query.rows())).containsExactly(List.of("4"), List.of("5"));
     }
 

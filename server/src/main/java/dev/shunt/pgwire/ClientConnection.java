@@ -91,7 +91,9 @@ final class ClientConnection implements Client {
                 skippingToSync = false;
                 attempt(
                         session,
-                        message.type() == 'S' ? session::endBatch : () -> simpleQuery(session, message.readString()));
+                        message.type() == 'S'
+                                ? session::endBatch
+                                : () -> simpleQuery(session, extended, message.readString()));
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
                 replies.ready(session);
             } else if (!skippingToSync) {
@@ -128,7 +130,8 @@ final class ClientConnection implements Client {
         }
     }
 
-    private void simpleQuery(Session session, String script) {
+    private void simpleQuery(Session session, ExtendedProtocol extended, String script) {
+        extended.closeUnnamed();
         var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve));
         // The first is parsed before anything has run in any case.
         waiting.stream().skip(1).forEach(session::checkSyntax);

@@ -125,6 +125,12 @@ final class ExtendedProtocol {
         backend.begin('3').end();
     }
 
+    /** A simple query takes the place of the unnamed statement and portal. */
+    void closeUnnamed() {
+        statements.removeIfPresent("");
+        closePortal("");
+    }
+
     long keptBytes() {
         long bytes = statements.keptBytes();
         for (Portal portal : portals.values()) {

@@ -7,6 +7,7 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.expression.Typing;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.session.bind.Binder;
@@ -84,7 +85,9 @@ final class DataStatements {
         if (statement.isWrite()) {
             makeRoomToBind(statement);
             if (Binder.isLiteralWrite(
-                    statement.sql(), settings.searchPath().over(database.recentCatalog()), settings.timeZone())) {
+                    statement.sql(),
+                    settings.searchPath().over(database.recentCatalog()),
+                    new Typing(settings.timeZone()))) {
                 return;
             }
         }

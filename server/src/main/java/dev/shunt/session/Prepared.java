@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.expression.Typing;
 import dev.shunt.session.bind.Binder;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CommandParser;
@@ -40,7 +41,7 @@ public final class Prepared {
 
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
-    private Zone boundIn;
+    private Typing boundIn;
     private SearchPath boundBy;
     private BoundStatement bound;
 
@@ -140,16 +141,22 @@ public final class Prepared {
     }
 
     BoundStatement bind(Catalog catalog, Settings settings) {
-        Zone zone = settings.timeZone();
         SearchPath path = settings.searchPath();
-        if (!catalog.equals(boundAgainst) || !zone.equals(boundIn) || !path.equals(boundBy)) {
-            bound = bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), zone, parameterTypes), catalog);
+        Typing typing = typingIn(settings.timeZone(), path);
+        if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
+            bound = bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, parameterTypes), catalog);
             parameterTypes = bound.parameterTypes();
             boundAgainst = catalog;
-            boundIn = zone;
+            boundIn = typing;
             boundBy = path;
         }
         return bound;
+    }
+
+    /** As in PostgreSQL, literals keep their first reading until the search path changes. A COPY is read afresh each time. */
+    private Typing typingIn(Zone zone, SearchPath path) {
+        boolean keepsLiterals = path.equals(boundBy) && !(command instanceof Command.CopyTo);
+        return new Typing(zone, keepsLiterals ? boundIn.literalZone() : zone);
     }
 
     /** Binds it for running with these values. */

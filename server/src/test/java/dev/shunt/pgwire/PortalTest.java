@@ -10,7 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,7 +150,6 @@ class PortalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The unnamed portal outlives a simple query", withExceptions = AssertionError.class)
     void aSimpleQueryEndsTheUnnamedPortal() throws IOException {
         query("BEGIN");
         bind("", "INSERT INTO item (id) VALUES (4)");
@@ -159,21 +158,51 @@ class PortalTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A prepared statement reads a time without a zone again, in the connection's new zone",
-            withExceptions = AssertionError.class)
-    void aPreparedTimeKeepsTheZoneInWhichItWasWritten() throws SQLException {
-        try (PreparedStatement time = other.prepareStatement("SELECT extract(epoch FROM '2020-01-01'::timestamptz)")) {
-            time.unwrap(PGStatement.class).setPrepareThreshold(1);
-            var seconds = new HashSet<Long>();
+    void aSimpleQueryEndsTheUnnamedStatement() throws IOException {
+        client.send('P', "", IDS, (short) 0).send('S').replies();
+        query(IDS);
+        assertThat(client.send('D', 'S', "").send('S').replies()).isEqualTo("E(26000)Z:I");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Cursors and portals have separate names", withExceptions = AssertionError.class)
+    void executeReachesADeclaredCursor() throws IOException {
+        query("BEGIN; DECLARE c CURSOR FOR " + IDS);
+        assertThat(execute("c", 0)).isEqualTo("DDDCZ:T");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'2020-01-01'::timestamptz",
+                "TIMESTAMPTZ '2020-01-01'",
+                "('{2020-01-01}'::timestamptz[])[1]",
+                "least(now(), '2020-01-01')"
+            })
+    void aPreparedTimeKeepsTheZoneInWhichItWasWritten(String time) throws SQLException {
+        assertThat(inUtcAndThenTokyo("SELECT extract(epoch FROM " + time + ")"))
+                .containsExactly(1_577_836_800L, 1_577_836_800L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "date", "text"})
+    void aPreparedCastFollowsTheConnectionsZone(String type) throws SQLException {
+        assertThat(inUtcAndThenTokyo("SELECT extract(epoch FROM '2020-01-01'::" + type + "::timestamptz)"))
+                .containsExactly(1_577_836_800L, 1_577_836_800L - 9 * 3600);
+    }
+
+    private List<Long> inUtcAndThenTokyo(String sql) throws SQLException {
+        try (PreparedStatement query = other.prepareStatement(sql)) {
+            query.unwrap(PGStatement.class).setPrepareThreshold(1);
+            var results = new ArrayList<Long>();
             for (String zone : List.of("UTC", "Asia/Tokyo")) {
                 Postgres.execute(other, "SET TIME ZONE '" + zone + "'");
-                try (ResultSet row = time.executeQuery()) {
+                try (ResultSet row = query.executeQuery()) {
                     row.next();
-                    seconds.add(row.getLong(1));
+                    results.add(row.getLong(1));
                 }
             }
-            assertThat(seconds).hasSize(1);
+            return results;
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Which types convert to which, and when. */
-record Coercions(Zone zone, Context context) {
+record Coercions(Zone zone, Zone literalZone, Context context) {
     /** Each context allows all that those before it allow. */
     enum Context {
         IMPLICIT,
@@ -148,7 +148,7 @@ record Coercions(Zone zone, Context context) {
 
     private Expression typed(Expression unknown, Type type) {
         return switch (unknown) {
-            case Constant literal -> new Constant(ValueText.parse((String) literal.value(), type, zone), type);
+            case Constant literal -> new Constant(ValueText.parse((String) literal.value(), type, literalZone), type);
             case Parameter parameter -> new Parameter(parameter.index(), type);
             case Column _, Call _ ->
                 type.kind().element() == Kind.TIMESTAMPTZ

@@ -19,11 +19,16 @@ import java.util.Optional;
  * is cast only if that could change it, so the operands of one call share a Java class but may differ in type: INT
  * beside BIGINT, or VARCHAR beside TEXT.
  *
+ * @param literalZone where a literal without a zone is read. A prepared statement keeps the one in which it was written.
  * @param ofDefinition whether the text may be that of a live view, which must go on loading if an earlier release accepted it
  */
-public record Typing(Zone zone, boolean ofDefinition) {
+public record Typing(Zone zone, Zone literalZone, boolean ofDefinition) {
     public Typing(Zone zone) {
-        this(zone, false);
+        this(zone, zone);
+    }
+
+    public Typing(Zone zone, Zone literalZone) {
+        this(zone, literalZone, false);
     }
 
     public static boolean hasFunction(String name) {
@@ -122,7 +127,7 @@ public record Typing(Zone zone, boolean ofDefinition) {
                 ofDefinition && type.kind() == Kind.INTERVAL && value instanceof Constant(String text, Type written)
                         ? new Constant(text.replaceAll("(\\d-\\d+)-", "$1 -"), written)
                         : value;
-        return new Coercions(zone, context).coerce(readable, type);
+        return new Coercions(zone, literalZone, context).coerce(readable, type);
     }
 
     private Expression prefix(String symbol, Expression operand) {

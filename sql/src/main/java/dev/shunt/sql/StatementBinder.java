@@ -1,6 +1,7 @@
 package dev.shunt.sql;
 
 import dev.shunt.algebra.Schema;
+import dev.shunt.expression.Typing;
 import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Environment;
@@ -23,31 +24,31 @@ public final class StatementBinder {
 
     /** As below, in UTC. */
     public static BoundStatement bind(String sql, Schema schema, List<Type> parameterTypes) {
-        return bind(sql, schema, Zone.UTC, parameterTypes);
+        return bind(sql, schema, new Typing(Zone.UTC), parameterTypes);
     }
 
     /** Parameters that are UNKNOWN, or beyond the end of the list, have their types inferred. */
-    public static BoundStatement bind(String sql, Schema schema, Zone zone, List<Type> parameterTypes) {
-        return bind(sql, schema, zone, parameterTypes, new Binding.Execution(Instant.now(), Optional.empty()));
+    public static BoundStatement bind(String sql, Schema schema, Typing typing, List<Type> parameterTypes) {
+        return bind(sql, schema, typing, parameterTypes, new Binding.Execution(Instant.now(), Optional.empty()));
     }
 
     /** Binds a statement that {@linkplain BoundStatement#needsValues needs its values}, which are of the given types. */
     public static BoundStatement bind(
-            String sql, Schema schema, Zone zone, List<Type> parameterTypes, List<Object> values) {
-        return bind(sql, schema, zone, parameterTypes, new Binding.Execution(Instant.now(), Optional.of(values)));
+            String sql, Schema schema, Typing typing, List<Type> parameterTypes, List<Object> values) {
+        return bind(sql, schema, typing, parameterTypes, new Binding.Execution(Instant.now(), Optional.of(values)));
     }
 
     private static BoundStatement bind(
-            String sql, Schema schema, Zone zone, List<Type> declared, Binding.Execution execution) {
+            String sql, Schema schema, Typing typing, List<Type> declared, Binding.Execution execution) {
         try {
             Statement statement = StatementParser.parse(sql);
             BoundStatement bound =
-                    withinLimits(statement, () -> Binding.ofStatement(schema, zone, declared, execution));
+                    withinLimits(statement, () -> Binding.ofStatement(schema, typing, declared, execution));
             // A parameter may have been met before the use that gave it a type.
             return bound.parameterTypes().equals(declared)
                     ? bound
                     : withinLimits(
-                            statement, () -> Binding.ofStatement(schema, zone, bound.parameterTypes(), execution));
+                            statement, () -> Binding.ofStatement(schema, typing, bound.parameterTypes(), execution));
         } catch (SourceError error) {
             throw located(error, sql);
         }

@@ -85,8 +85,8 @@ public final class SampleTable {
     }
 
     public static Expression parse(String sql, Zone zone) {
-        var query =
-                (BoundStatement.Query) StatementBinder.bind("SELECT " + sql + " FROM sample", SCHEMA, zone, List.of());
+        var query = (BoundStatement.Query)
+                StatementBinder.bind("SELECT " + sql + " FROM sample", SCHEMA, new Typing(zone), List.of());
         return ((Relation.Project) query.rows()).columns().getFirst();
     }
 

@@ -1,12 +1,12 @@
 package dev.shunt.session.bind;
 
 import dev.shunt.algebra.Schema;
+import dev.shunt.expression.Typing;
 import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.LocatedException;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.value.Type;
-import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -14,20 +14,20 @@ import java.util.function.Supplier;
 public final class Binder {
     private Binder() {}
 
-    public static BoundStatement bind(Span sql, Schema schema, Zone zone, List<Type> parameterTypes) {
-        return LiteralWriteBinder.bind(sql, schema, zone, parameterTypes)
-                .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, zone, parameterTypes)));
+    public static BoundStatement bind(Span sql, Schema schema, Typing typing, List<Type> parameterTypes) {
+        return LiteralWriteBinder.bind(sql, schema, typing, parameterTypes)
+                .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, typing, parameterTypes)));
     }
 
     /** Whether the cheaper means binds it, so that it need never meet the general parser. */
-    public static boolean isLiteralWrite(Span sql, Schema schema, Zone zone) {
-        return LiteralWriteBinder.bind(sql, schema, zone, List.of()).isPresent();
+    public static boolean isLiteralWrite(Span sql, Schema schema, Typing typing) {
+        return LiteralWriteBinder.bind(sql, schema, typing, List.of()).isPresent();
     }
 
     /** For a statement that {@linkplain BoundStatement#needsValues needs its values}. */
     public static BoundStatement bindValues(
-            Span sql, Schema schema, Zone zone, List<Type> parameterTypes, List<Object> values) {
-        return located(sql, () -> StatementBinder.bind(sql.text(), schema, zone, parameterTypes, values));
+            Span sql, Schema schema, Typing typing, List<Type> parameterTypes, List<Object> values) {
+        return located(sql, () -> StatementBinder.bind(sql.text(), schema, typing, parameterTypes, values));
     }
 
     private static BoundStatement located(Span sql, Supplier<BoundStatement> binding) {

@@ -34,7 +34,7 @@ final class LiteralOperands {
 
     Expression assignedTo(Type column) {
         if (readsAsItsText(column) && !lexer.touches(':')) {
-            return new Expression.Constant(ValueText.parse(lexer.take(), column, typing.zone()), column);
+            return new Expression.Constant(ValueText.parse(lexer.take(), column, typing.literalZone()), column);
         }
         return typing.assign(operand(Type.of(column.kind())), column);
     }

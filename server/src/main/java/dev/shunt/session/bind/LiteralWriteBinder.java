@@ -15,7 +15,6 @@ import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
-import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -41,24 +40,24 @@ final class LiteralWriteBinder {
     private final LiteralOperands operands;
     private final TableDefinition table;
 
-    private LiteralWriteBinder(Lexer lexer, Schema schema, Zone zone, List<Type> parameterTypes) {
+    private LiteralWriteBinder(Lexer lexer, Schema schema, Typing typing, List<Type> parameterTypes) {
         this.lexer = lexer;
-        this.typing = new Typing(zone);
+        this.typing = typing;
         this.operands = new LiteralOperands(lexer, typing, parameterTypes);
         this.table = schema.table(lexer.tableName().in(schema))
                 .filter(found -> !ClockTables.has(found.name()))
                 .orElseThrow(lexer::unexpected);
     }
 
-    static Optional<BoundStatement> bind(Span sql, Schema schema, Zone zone, List<Type> parameterTypes) {
+    static Optional<BoundStatement> bind(Span sql, Schema schema, Typing typing, List<Type> parameterTypes) {
         try {
             var lexer = new Lexer(sql);
             if (lexer.accept("insert")) {
                 lexer.expect("into");
-                return Optional.of(new LiteralWriteBinder(lexer, schema, zone, parameterTypes).insert());
+                return Optional.of(new LiteralWriteBinder(lexer, schema, typing, parameterTypes).insert());
             } else if (lexer.accept("delete")) {
                 lexer.expect("from");
-                return Optional.of(new LiteralWriteBinder(lexer, schema, zone, parameterTypes).delete());
+                return Optional.of(new LiteralWriteBinder(lexer, schema, typing, parameterTypes).delete());
             }
             return Optional.empty();
         } catch (SqlException _) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.expression.Typing;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.session.syntax.Span;
@@ -138,13 +139,13 @@ class LiteralWriteBinderTest {
                 "DELETE FROM item WHERE id => 1"
             })
     void leavesTheRestAlone(String sql) {
-        assertThat(LiteralWriteBinder.bind(Span.of(sql), catalog, Zone.UTC, List.of()))
+        assertThat(LiteralWriteBinder.bind(Span.of(sql), catalog, new Typing(Zone.UTC), List.of()))
                 .isEmpty();
     }
 
     /** False if the statement was left to the general binder. */
     private boolean compare(String sql, List<Type> types, List<Object> values) {
-        Optional<BoundStatement> fast = LiteralWriteBinder.bind(Span.of(sql), catalog, Zone.UTC, types);
+        Optional<BoundStatement> fast = LiteralWriteBinder.bind(Span.of(sql), catalog, new Typing(Zone.UTC), types);
         fast.ifPresent(bound -> assertThat(effect(() -> bound, values))
                 .as(sql)
                 .isEqualTo(effect(() -> StatementBinder.bind(sql, catalog, types), values)));

@@ -32,19 +32,19 @@ public final class Binding {
     private Optional<String> view = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
 
-    private Binding(Schema schema, Zone zone, Parameters parameters, Optional<Execution> execution) {
+    private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
-        this.typing = new Typing(zone, execution.isEmpty());
+        this.typing = typing;
         this.parameters = parameters;
         this.execution = execution;
     }
 
     public static Binding ofDefinition(Schema schema, Zone zone) {
-        return new Binding(schema, zone, new Parameters(List.of()), Optional.empty());
+        return new Binding(schema, new Typing(zone, zone, true), new Parameters(List.of()), Optional.empty());
     }
 
-    public static Binding ofStatement(Schema schema, Zone zone, List<Type> parameterTypes, Execution execution) {
-        return new Binding(schema, zone, new Parameters(parameterTypes), Optional.of(execution));
+    public static Binding ofStatement(Schema schema, Typing typing, List<Type> parameterTypes, Execution execution) {
+        return new Binding(schema, typing, new Parameters(parameterTypes), Optional.of(execution));
     }
 
     public Schema schema() {
