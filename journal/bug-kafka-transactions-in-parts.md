@@ -113,8 +113,20 @@ A partition that was emptied before the source first read it, or read it again f
 so a stall in such a one is awaited for a minute only (`DebeziumStallsIT.soIsOneThatWasEmptiedBeforeItWasFirstRead`, expected to fail). `retention.ms` is no bound: records that an operator or `retention.bytes` has removed
 leave the same empty partition, and the source would wait for them for ever.
 
-A source that starts, as after a failover, reads only the last 32,768 ends. If a partition has stalled at an earlier transaction, and none of those has a change for it, the stall is missed
-(`CutsTest.aStallIsFoundAtTheFarEndOfALongBacklog`, expected to fail). It takes a scout that reads a backlog a piece at a time, in step with the ends. That was not tried.
+## A stall at the far end of a long backlog
+**How it showed.** The fixes above left this as a known issue. A source that starts, as after a failover or when a table is added, read only the last 32,768 ends. If a partition had stalled at an
+earlier transaction, and none of those had a change for it, the stall was missed, and the rest of that transaction landed.
+
+**Cause.** A transaction whose end or counts did not fit in memory was taken to be whole.
+
+**Fix.** Before such transactions land, `Recount` reads their ends again, 32,768 at a time, and counts the changes that were sent at the time of each piece. What seems to lack one is sought in all that has not landed.
+If it still lacks one, nothing lands until a partition that is behind it has moved, and then the count goes on from there. The evidence that ends a wait is the same as for recent transactions, but what Kafka
+may have removed is not awaited even for a minute: under load there would always be such a transaction. To have the scout itself go in step with the ends would have taken cuts at moments that never were.
+
+**Tests.** In `DebeziumStallsIT`, `aStallIsFoundAtTheFarEndOfALongBacklog`, `soItIsIfTheBacklogIsThatOfATableThatIsAdded`, and one for what must not be awaited. The first replaces a case of `CutsTest`, as it needs a broker.
+
+**Cost.** None if every partition has one of the last 32,768 transactions. Otherwise a longer backlog has its ends read twice more, with the 32,768 before it, and the topics of the quiet partitions once more.
+A change that was lost long ago now stops a source as a recent one does, if a partition of its topic has had nothing since.
 
 ## What no reader can tell
 Take two histories. In one, a transaction has a single change, and then the database is idle. In the other it has two, and the connector stalls after the first. Without

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -42,7 +43,12 @@ class DebeziumStallsIT {
             "unread",
             "rebegun",
             "outlived",
-            "skewed");
+            "skewed",
+            "behind",
+            "whole",
+            "joined");
+    /** More transactions than a source keeps the ends of. */
+    private static final int BACKLOG = 34_000;
 
     @TempDir
     private static Path folder;
@@ -55,6 +61,7 @@ class DebeziumStallsIT {
     private static Producer<String, String> producer;
 
     private String connector = "";
+    private boolean awaitsEachRecord = true;
     private long millis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
 
     @BeforeAll
@@ -269,6 +276,89 @@ class DebeziumStallsIT {
         rig.awaitRows("TABLE sifted_a", "1");
     }
 
+    @Test
+    void aStallIsFoundAtTheFarEndOfALongBacklog() throws Exception {
+        connect("behind");
+        for (int transaction = 7; transaction <= 8; transaction++) {
+            begin(transaction);
+            change(transaction, "b", 0, transaction);
+            end(transaction, 1, 1);
+        }
+        sendBacklog(0, 1);
+
+        follow(false, "a", "b");
+        assertNothingOfBLandsBefore(7);
+        change(7, "a", 1, 7);
+        assertNothingOfBLandsBefore(8);
+
+        change(8, "a", 1, 8);
+        rig.awaitRows("SELECT count(*) FROM behind_a JOIN behind_b USING (id)", "2");
+        rig.await("source", State.STREAMING, "");
+    }
+
+    @Test
+    void soItIsIfTheBacklogIsThatOfATableThatIsAdded() throws Exception {
+        connect("joined");
+        sendOneChangeToEach(7, 1);
+        begin(8);
+        change(8, "b", 0, 2);
+        end(8, 1, 1);
+        sendBacklog(1, 1);
+        follow(false, "a");
+        rig.awaitRows("SELECT count(*) FROM joined_a", "101");
+
+        follow(false, "a", "b");
+        assertNothingOfBLandsBefore(8);
+
+        change(8, "a", 1, 2);
+        rig.awaitRows("SELECT count(*) FROM joined_a JOIN joined_b USING (id)", "102");
+    }
+
+    @Test
+    void aLongBacklogDoesNotWaitForChangesThatCameLateOrWereOvertakenNorForATransactionThatSentNone() throws Exception {
+        connect("whole");
+        begin(5);
+        change(5, "b", 0, 5);
+        end(5, 1, 1);
+        begin(6);
+        change(6, "a", 0, 6);
+        change(6, "a", 1, 7);
+        end(6, 2, 0);
+        begin(7);
+        end(7, 1, 1);
+        begin(8);
+        change(8, "b", 0, 8);
+        end(8, 1, 1);
+        sendBacklog(0, 1);
+        change(8, "a", 1, 8);
+
+        follow(false, "a", "b");
+        rig.awaitRows("SELECT count(*) FROM whole_b", "102");
+    }
+
+    /** Each transaction has so many changes in the first partition of each table, to 100 rows in all. */
+    private void sendBacklog(int toA, int toB) throws Exception {
+        awaitsEachRecord = false;
+        for (int transaction = 100; transaction < 100 + BACKLOG; transaction++) {
+            begin(transaction);
+            for (int number = 0; number < toA + toB; number++) {
+                change(transaction, number < toA ? "a" : "b", 0, 100 + transaction % 100);
+            }
+            end(transaction, toA, toB);
+        }
+        producer.flush();
+        awaitsEachRecord = true;
+    }
+
+    private void assertNothingOfBLandsBefore(int transaction) {
+        String rows = "SELECT count(*) FROM %s_b".formatted(connector);
+        String lack = "%1$s %2$d lacks changes in %1$s.public.a".formatted(connector, transaction);
+        eventually(() -> assertThat(rig.status("source").detail().contains(lack)
+                        || !rig.query(rows).equals(List.of(List.of("0"))))
+                .isTrue());
+        assertThat(rig.query(rows)).containsExactly(List.of("0"));
+    }
+
     private void stallAtAnEmptiedPartition() throws Exception {
         broker.deleteRecordsBefore(connector + ".public.a", 1);
         millis += Duration.ofMinutes(10).toMillis();
@@ -328,7 +418,10 @@ class DebeziumStallsIT {
     }
 
     private void send(String topic, int partition, int key, String value) throws Exception {
-        producer.send(new ProducerRecord<>(connector + "." + topic, partition, millis++, "" + key, value))
-                .get();
+        Future<?> sent =
+                producer.send(new ProducerRecord<>(connector + "." + topic, partition, millis++, "" + key, value));
+        if (awaitsEachRecord) {
+            sent.get();
+        }
     }
 }

@@ -35,7 +35,10 @@ final class AnnouncedEnds {
     private record Begin(String transaction, long millis) {}
 
     /** Ends are numbered in the order in which they were sent. No change was sent before {@code sinceMillis}. */
-    private record End(long number, Map<String, Long> changes, long sinceMillis, long millis) {}
+    record End(long number, Map<String, Long> changes, long sinceMillis, long millis) {}
+
+    /** No later transaction has lost its end or its counts. */
+    record Forgotten(long upToMillis, long upToNumber) {}
 
     private final SequencedMap<String, End> ends = new LinkedHashMap<>();
     /** Also of those that have landed, as a connector that restarts may send a part of one again. */
@@ -61,6 +64,7 @@ final class AnnouncedEnds {
     /** One that had begun by then may have changes that are no longer counted. */
     private long uncountedUpToMillis = Long.MIN_VALUE;
 
+    private long forgottenUpToNumber;
     private long added;
     private Set<String> awaited = Set.of();
     private Optional<String> overdue = Optional.empty();
@@ -68,6 +72,10 @@ final class AnnouncedEnds {
     /** Those whose ends are being read. */
     void follow(Set<String> readable) {
         connectors = readable;
+    }
+
+    Set<String> connectors() {
+        return connectors;
     }
 
     /** A connector that restarts within a transaction begins it again, and may send only the rest. */
@@ -80,7 +88,7 @@ final class AnnouncedEnds {
     }
 
     /** The connector of PostgreSQL adds a place in the log to the id. */
-    private static String nameOf(String connector, String id) {
+    static String nameOf(String connector, String id) {
         return connector + " " + (id.matches("\\d+:\\d+") ? id.substring(0, id.indexOf(':')) : id);
     }
 
@@ -114,7 +122,8 @@ final class AnnouncedEnds {
             ends.putLast(eldest.getKey(), eldest.getValue());
             eldest = ends.pollFirstEntry();
         }
-        forgetUpTo(eldest.getValue().millis);
+        forgottenUpToMillis = Math.max(forgottenUpToMillis, eldest.getValue().millis);
+        forgottenUpToNumber = Math.max(forgottenUpToNumber, eldest.getValue().number);
     }
 
     /** By age, as in a backlog a quiet partition's newest changes are read before a busy one's oldest. */
@@ -135,13 +144,37 @@ final class AnnouncedEnds {
         }
     }
 
+    /** Says that ends which were sent by then have been left out, before those that are added next. */
     void forgetUpTo(long millis) {
         forgottenUpToMillis = Math.max(forgottenUpToMillis, millis);
+        forgottenUpToNumber = added;
+    }
+
+    /** Says that an end has been read again. A change that was stamped long after it would otherwise wait for one. */
+    void recall(String transaction) {
+        Optional.ofNullable(arrived.get(transaction)).ifPresent(ArrivedChanges::noteEnd);
+    }
+
+    Forgotten forgotten() {
+        long millis = Math.max(forgottenUpToMillis, uncountedUpToMillis);
+        long number = forgottenUpToNumber;
+        for (End end : ends.values()) {
+            if (end.sinceMillis <= uncountedUpToMillis) {
+                millis = Math.max(millis, end.millis);
+                number = Math.max(number, end.number);
+            }
+        }
+        return new Forgotten(millis, number);
     }
 
     /** Retention or compaction has removed records of the topic that were sent by then. */
     void noteRemoval(String topic, long upToMillis) {
         removedUpToMillis.merge(topic, upToMillis, Math::max);
+    }
+
+    /** Whether Kafka may have removed changes of this transaction from the topic. */
+    boolean mayHaveLost(String topic, End end) {
+        return end.sinceMillis <= removedUpToMillis.getOrDefault(topic, Long.MIN_VALUE);
     }
 
     /** Says that it has been forgotten where some changes of the transaction lie, so that they cannot be left out of a cut. */
@@ -160,6 +193,20 @@ final class AnnouncedEnds {
     void drain() {
         stall.drain();
         displaced.clear();
+    }
+
+    /** It is for a transaction whose end has just been added. */
+    End endOf(String transaction) {
+        return ends.get(transaction);
+    }
+
+    /** When the last change was sent of the oldest of these that have been counted. */
+    long oldestMillisAmong(Collection<String> transactions) {
+        return transactions.stream()
+                .filter(arrived::containsKey)
+                .mapToLong(name -> arrived.get(name).lastMillis())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Its place among those that have ended, from 1 on, or 0 if its end is not known. */
@@ -190,13 +237,14 @@ final class AnnouncedEnds {
                 nowMillis);
         overdue = stall.oldest()
                 .filter(name -> stall.hasLasted(nowMillis) && isOverdue(name, nowMillis))
-                .map(name -> "Debezium's transaction %s lacks %s"
-                        .formatted(
-                                name,
-                                ends.containsKey(name)
-                                        ? "changes in " + String.join(", ", topicsOwing(name))
-                                        : "its end"));
+                .map(name -> describeLack(name, topicsOwing(name)));
         return awaited;
+    }
+
+    /** One that no topic owes anything lacks its end. */
+    static String describeLack(String transaction, List<String> topics) {
+        return "Debezium's transaction %s lacks %s"
+                .formatted(transaction, topics.isEmpty() ? "its end" : "changes in " + String.join(", ", topics));
     }
 
     /** For each topic that owes changes, a time before which none of them was sent. */
@@ -230,14 +278,15 @@ final class AnnouncedEnds {
         long lastMillis = arrived.get(transaction).lastMillis();
         if (end == null) {
             // Ends come in order, so one that was sent well after its last change has overtaken its own.
-            return connectors.stream()
-                    .filter(connector -> transaction.startsWith(connector + " "))
-                    .anyMatch(connector -> lastEndMillis.getOrDefault(connector, 0L) <= lastMillis + SKEW.toMillis());
+            return !arrived.get(transaction).hasEnded()
+                    && connectors.stream()
+                            .filter(connector -> transaction.startsWith(connector + " "))
+                            .anyMatch(connector ->
+                                    lastEndMillis.getOrDefault(connector, 0L) <= lastMillis + SKEW.toMillis());
         }
         return topicsOwing(transaction).stream()
                 .filter(topic -> reached.getOrDefault(topic, 0L) <= end.number)
-                .anyMatch(topic -> !isOverdue(transaction, nowMillis)
-                        || end.sinceMillis > removedUpToMillis.getOrDefault(topic, Long.MIN_VALUE));
+                .anyMatch(topic -> !isOverdue(transaction, nowMillis) || !mayHaveLost(topic, end));
     }
 
     private List<String> topicsOwing(String transaction) {

@@ -17,6 +17,7 @@ final class ArrivedChanges {
 
     private final Map<String, OfTopic> topics = new HashMap<>(2);
     private long lastMillis = Long.MIN_VALUE;
+    private boolean hasEnded;
 
     /** @param order its place in the transaction, if it says so */
     void add(String topic, OptionalLong order, long sentMillis) {
@@ -29,6 +30,14 @@ final class ArrivedChanges {
             own.orders.set((int) place);
             own.count++;
         }
+    }
+
+    void noteEnd() {
+        hasEnded = true;
+    }
+
+    boolean hasEnded() {
+        return hasEnded;
     }
 
     long countIn(String topic) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -28,6 +29,16 @@ final class Boundaries {
 
     /** The next offset of a topic, and the record before it. */
     private record Place(long next, Optional<JsonNode> last) {}
+
+    /** Takes an end, with the time at which this copy of it was sent. */
+    interface EndAction {
+        void accept(String transaction, AnnouncedEnds.End end, long sentMillis);
+    }
+
+    /** Ends that can be read again and again, and have the same numbers each time. */
+    interface Stretch {
+        void forEachEnd(EndAction action);
+    }
 
     private final TopicAdmin admin;
     private final BatchFetcher fetcher;
@@ -70,11 +81,11 @@ final class Boundaries {
 
     /** Empty if the topic cannot be read. */
     private Optional<Place> readOn(String connector, Set<String> topics, AnnouncedEnds ends) {
-        String topic = connector + ".transaction";
+        TopicPartition partition = partitionOf(connector);
+        String topic = partition.topic();
         if (!isUsable(topic)) {
             return Optional.empty();
         }
-        var partition = new TopicPartition(topic, 0);
         long end = admin.endsOf(Set.of(partition)).get(partition);
         Optional<Place> known = Optional.ofNullable(places.remove(topic))
                 .filter(place -> place.next <= end && place.next >= end - MOST_READ);
@@ -85,30 +96,13 @@ final class Boundaries {
             ends.forgetUpTo(System.currentTimeMillis());
         }
         try {
-            fetcher.fetchAll(
-                    Map.of(partition, from),
-                    Map.of(partition, end),
-                    (_, batch) -> batch.forEach(record -> {
-                        if (!batch.isControlBatch()
-                                && record.hasValue()
-                                && record.offset() >= from
-                                && record.offset() < end) {
-                            if (last.get().isEmpty() && known.isEmpty() && from > 0) {
-                                ends.forgetUpTo(record.timestamp());
-                            }
-                            JsonNode boundary = parse(Utils.toArray(record.value()));
-                            last.set(Optional.of(boundary));
-                            if (boundary.path("status").asText().equals("END")) {
-                                ends.add(
-                                        connector,
-                                        boundary.path("id").asText(),
-                                        changesIn(boundary, connector, topics),
-                                        record.timestamp());
-                            } else if (boundary.path("status").asText().equals("BEGIN")) {
-                                ends.begin(connector, boundary.path("id").asText(), record.timestamp());
-                            }
-                        }
-                    }));
+            read(connector, from, end, (boundary, millis) -> {
+                if (last.get().isEmpty() && known.isEmpty() && from > 0) {
+                    ends.forgetUpTo(millis);
+                }
+                last.set(Optional.of(boundary));
+                note(connector, boundary, millis, topics, ends);
+            });
         } catch (AuthorizationException _) {
             missingSince.put(topic, System.nanoTime());
             return Optional.empty();
@@ -117,6 +111,62 @@ final class Boundaries {
         }
         places.put(topic, new Place(end, last.get()));
         return Optional.of(places.get(topic));
+    }
+
+    /**
+     * The ends from that time on, as far as a connector's have been read. It begins well before, as a transaction may be one that is
+     * begun or sent again.
+     */
+    Stretch since(String connector, long sinceMillis, Set<String> topics) {
+        TopicPartition partition = partitionOf(connector);
+        long to = places.get(partition.topic()).next;
+        long from = Optional.ofNullable(admin.firstSince(Set.of(partition), Math.max(0, sinceMillis))
+                        .get(partition))
+                .map(first -> Math.max(admin.beginningOf(partition), first.offset() - MOST_READ))
+                .orElse(to);
+        return action -> {
+            var ends = new AnnouncedEnds();
+            read(connector, from, to, (boundary, millis) -> {
+                note(connector, boundary, millis, topics, ends);
+                if (isEnd(boundary)) {
+                    String transaction =
+                            AnnouncedEnds.nameOf(connector, boundary.path("id").asText());
+                    action.accept(transaction, ends.endOf(transaction), millis);
+                }
+            });
+        };
+    }
+
+    private static TopicPartition partitionOf(String connector) {
+        return new TopicPartition(connector + ".transaction", 0);
+    }
+
+    /** Gives each boundary between these offsets, with its time. */
+    private void read(String connector, long from, long to, ObjLongConsumer<JsonNode> action) {
+        TopicPartition partition = partitionOf(connector);
+        fetcher.fetchAll(
+                Map.of(partition, from),
+                Map.of(partition, to),
+                (_, batch) -> batch.forEach(record -> {
+                    if (!batch.isControlBatch()
+                            && record.hasValue()
+                            && record.offset() >= from
+                            && record.offset() < to) {
+                        action.accept(parse(Utils.toArray(record.value())), record.timestamp());
+                    }
+                }));
+    }
+
+    private static void note(String connector, JsonNode boundary, long millis, Set<String> topics, AnnouncedEnds ends) {
+        if (isEnd(boundary)) {
+            ends.add(connector, boundary.path("id").asText(), changesIn(boundary, connector, topics), millis);
+        } else if (boundary.path("status").asText().equals("BEGIN")) {
+            ends.begin(connector, boundary.path("id").asText(), millis);
+        }
+    }
+
+    private static boolean isEnd(JsonNode boundary) {
+        return boundary.path("status").asText().equals("END");
     }
 
     /** One that cannot be read says nothing. */

@@ -35,7 +35,7 @@ final class DatabaseTransactions {
     private record Run(long number, String transaction, long from, long to) {}
 
     /** {@code isCounted} if its transaction is to wait for an end, and for what that counts. */
-    private record Change(String transaction, boolean isCounted, OptionalLong order) {}
+    record Change(String transaction, boolean isCounted, OptionalLong order) {}
 
     private final boolean isFiltered;
     private final int mostRuns;
@@ -47,6 +47,12 @@ final class DatabaseTransactions {
     /** By partition, the {@linkplain AnnouncedEnds#numberOf number} of the latest transaction in it that has ended. */
     private final Map<TopicPartition, Long> reached = new HashMap<>();
 
+    private final Map<TopicPartition, String> lastTransactions = new HashMap<>();
+
+    /** Changes that were sent earlier have landed, or have been through a {@link Recount}. */
+    private long uncheckedSinceMillis = Long.MAX_VALUE;
+
+    private boolean lacksForgottenChanges;
     private long runsRead;
     private int runsKept;
     private boolean wasStalled;
@@ -78,6 +84,27 @@ final class DatabaseTransactions {
         return ends;
     }
 
+    long reachedIn(TopicPartition partition) {
+        return reached.getOrDefault(partition, 0L);
+    }
+
+    Optional<String> lastIn(TopicPartition partition) {
+        return Optional.ofNullable(lastTransactions.get(partition));
+    }
+
+    long uncheckedSinceMillis() {
+        return uncheckedSinceMillis;
+    }
+
+    void checkedBefore(long millis) {
+        uncheckedSinceMillis = Math.max(uncheckedSinceMillis, millis);
+    }
+
+    /** Says whether a transaction lacks changes of which it has been forgotten where the rest lies. */
+    void holdEverything(boolean isAnyLacking) {
+        lacksForgottenChanges = isAnyLacking;
+    }
+
     /** Compares what has been added with the ends. It is for a moment at which all partitions have been read equally far. */
     void countChanges(Set<TopicPartition> partitions, long nowMillis) {
         var unlanded = new HashSet<String>();
@@ -89,9 +116,7 @@ final class DatabaseTransactions {
         unlanded.removeIf(this::isBegun);
         incomplete = ends.incomplete(
                 unlanded,
-                partitions.stream()
-                        .collect(Collectors.toMap(
-                                TopicPartition::topic, partition -> reached.getOrDefault(partition, 0L), Math::min)),
+                partitions.stream().collect(Collectors.toMap(TopicPartition::topic, this::reachedIn, Math::min)),
                 nowMillis);
     }
 
@@ -148,6 +173,9 @@ final class DatabaseTransactions {
         forEachChange(partition.topic(), batch, from, Long.MAX_VALUE, (record, change) -> {
             add(partition, record.offset(), change.transaction);
             count(partition.topic(), record, change);
+            if (change.isCounted) {
+                uncheckedSinceMillis = Math.min(uncheckedSinceMillis, record.timestamp());
+            }
         });
     }
 
@@ -164,7 +192,7 @@ final class DatabaseTransactions {
         }
     }
 
-    private void forEachChange(String topic, RecordBatch batch, long from, long to, BiConsumer<Record, Change> action) {
+    void forEachChange(String topic, RecordBatch batch, long from, long to, BiConsumer<Record, Change> action) {
         for (Record record : batch) {
             if (!batch.isControlBatch() && record.offset() >= from && record.offset() < to && record.hasValue()) {
                 changeOf(topic, Utils.toArray(record.value())).ifPresent(change -> action.accept(record, change));
@@ -179,6 +207,7 @@ final class DatabaseTransactions {
     }
 
     void add(TopicPartition partition, long offset, String transaction) {
+        lastTransactions.put(partition, transaction);
         Deque<Run> own = runs.computeIfAbsent(partition, _ -> new ArrayDeque<>());
         boolean goesOn = !own.isEmpty() && own.getLast().transaction.equals(transaction);
         own.add(new Run(++runsRead, transaction, goesOn ? own.removeLast().from : offset, offset + 1));
@@ -226,7 +255,7 @@ final class DatabaseTransactions {
                 grown |= addThoseBehind(own, waiting);
             }
         }
-        boolean isStalled = ends.stall().holdsEverything();
+        boolean isStalled = ends.stall().holdsEverything() || lacksForgottenChanges;
         if (wasStalled && !isStalled) {
             // What the partition has caught up with belongs to transactions whose other changes land with any cut.
             runs.forEach((partition, own) ->
@@ -246,6 +275,10 @@ final class DatabaseTransactions {
         } else {
             displaced.drain();
             ends.drain();
+            if (uncheckedSinceMillis != Long.MAX_VALUE
+                    && uncheckedSinceMillis > ends.forgotten().upToMillis()) {
+                checkedBefore(ends.oldestMillisAmong(waiting));
+            }
         }
         return first;
     }

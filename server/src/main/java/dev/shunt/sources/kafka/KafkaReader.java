@@ -203,7 +203,7 @@ public final class KafkaReader {
 
     /** The run goes on though the source is stopped, as it then notices at once if the stall ends. */
     private void report(State state, String detail, long lag) {
-        debezium.flatMap(transactions -> transactions.ends().overdue())
+        scout.flatMap(Scout::overdue)
                 .ifPresentOrElse(
                         lack -> sink.report(
                                 State.STOPPED,

@@ -51,14 +51,7 @@ final class LookBack {
                 .filter(place -> place.getKey().topic().equals(topic))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         countedSince.put(topic, sinceMillis);
-        Map<TopicPartition, TopicAdmin.Sent> oldest = admin.firstSince(to.keySet(), 0);
-        noteExpiry(to, oldest);
-        var from = new HashMap<TopicPartition, Long>();
-        // One offset more shows whether compaction has removed the first that were sent.
-        admin.firstSince(oldest.keySet(), sinceMillis)
-                .forEach((partition, first) -> from.put(
-                        partition,
-                        Math.max(first.offset() - 1, oldest.get(partition).offset())));
+        Map<TopicPartition, Long> from = offsetsSince(to, sinceMillis);
         from.forEach((partition, offset) -> counted.merge(partition, offset, Math::min));
         try {
             fetcher.fetchAll(Map.copyOf(from), to, (partition, batch) -> {
@@ -68,6 +61,23 @@ final class LookBack {
         } catch (OffsetOutOfRangeException _) {
             throw Halt.restarting("records of " + topic + " that had landed expired as they were counted");
         }
+    }
+
+    /**
+     * Where to read these partitions for all that was sent from that time on, if they have any of it. Notes what has expired.
+     *
+     * @param places for each, an offset that it has come to
+     */
+    Map<TopicPartition, Long> offsetsSince(Map<TopicPartition, Long> places, long sinceMillis) {
+        Map<TopicPartition, TopicAdmin.Sent> oldest = admin.firstSince(places.keySet(), 0);
+        noteExpiry(places, oldest);
+        var from = new HashMap<TopicPartition, Long>();
+        // One offset more shows whether compaction has removed the first that were sent.
+        admin.firstSince(oldest.keySet(), Math.max(0, sinceMillis))
+                .forEach((partition, first) -> from.put(
+                        partition,
+                        Math.max(first.offset() - 1, oldest.get(partition).offset())));
+        return from;
     }
 
     private void count(TopicPartition partition, RecordBatch batch, long from, long to) {

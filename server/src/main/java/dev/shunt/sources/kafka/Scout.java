@@ -33,10 +33,14 @@ final class Scout {
     private final ScoutedRecords scouted;
     private final Boundaries boundaries;
     private final Optional<LookBack> lookBack;
+    private final Optional<Recount> recount;
     private final CutQueue cuts = new CutQueue();
     private final Map<TopicPartition, Long> next = new HashMap<>();
     private final Deque<Ends> earlier = new ArrayDeque<>();
     private Optional<Round> round = Optional.empty();
+    /** The connectors whose ends were looked for as the round began. */
+    private Set<String> announcers = Set.of();
+
     private boolean busy;
 
     /** {@code expirableUpToMillis} is as for {@link LookBack}. */
@@ -52,6 +56,13 @@ final class Scout {
         this.scouted = scouted;
         boundaries = new Boundaries(admin, fetcher, SETTLE);
         lookBack = database.map(transactions -> new LookBack(admin, fetcher, transactions, expirableUpToMillis));
+        recount = lookBack.map(back -> new Recount(admin, fetcher, boundaries, back, database.orElseThrow()));
+    }
+
+    /** As {@link AnnouncedEnds#overdue}. */
+    Optional<String> overdue() {
+        return recount.flatMap(old -> old.overdue(System.currentTimeMillis()))
+                .or(() -> database.flatMap(transactions -> transactions.ends().overdue()));
     }
 
     /** Whether the last step has read something, and has more to read. */
@@ -91,7 +102,7 @@ final class Scout {
         var readable = new HashMap<>(cuts.takeReadable(producers.firstOpen()));
         producers
                 .unfinished(current.notEnding)
-                .ifPresent(unfinished -> cuts.add(cut(current, unfinished), this::groupOf));
+                .ifPresent(unfinished -> cuts.add(cut(current, unfinished, unread), this::groupOf));
         cuts.takeReadable(producers.firstOpen())
                 .forEach((partition, offsets) -> readable.merge(partition, offsets, OffsetSet::plus));
         return readable;
@@ -113,8 +124,10 @@ final class Scout {
         if (partitions != next.size()) {
             return Optional.empty();
         }
-        database.ifPresent(transactions -> transactions.awaitEndOf(
-                boundaries.unfinished(transactions.announcers(), topicsOf(next), transactions.ends())));
+        database.ifPresent(transactions -> {
+            announcers = Set.copyOf(transactions.announcers());
+            transactions.awaitEndOf(boundaries.unfinished(announcers, topicsOf(next), transactions.ends()));
+        });
         producers.moveTo(moment);
         Set<Long> notEnding = admin.notEnding(producers.doubtful());
         Map<TopicPartition, Long> ends = admin.endsOf(next.keySet());
@@ -165,8 +178,9 @@ final class Scout {
         scouted.add(partition, batch, from);
     }
 
-    private Map<TopicPartition, OffsetSet> cut(Round current, Map<TopicPartition, OffsetSet> unfinished) {
-        database.ifPresent(transactions -> countChanges(transactions, current.ends.keySet()));
+    private Map<TopicPartition, OffsetSet> cut(
+            Round current, Map<TopicPartition, OffsetSet> unfinished, Map<TopicPartition, Long> unread) {
+        database.ifPresent(transactions -> countChanges(transactions, current.ends.keySet(), unread));
         Map<TopicPartition, Long> limits = database.map(
                         transactions -> transactions.firstUnfinished(current.settled, unfinished))
                 .orElse(Map.of());
@@ -178,11 +192,16 @@ final class Scout {
         return cut;
     }
 
-    private void countChanges(DatabaseTransactions transactions, Set<TopicPartition> partitions) {
+    private void countChanges(
+            DatabaseTransactions transactions, Set<TopicPartition> partitions, Map<TopicPartition, Long> unread) {
         long now = System.currentTimeMillis();
         transactions.countChanges(partitions, now);
         // What this finds is taken into account by the next cut.
         transactions.ends().owedSince(now).forEach(lookBack.orElseThrow()::reach);
+        // The changes of a connector that has only just been seen have not settled.
+        if (announcers.equals(transactions.announcers())) {
+            recount.orElseThrow().check(unread, Map.copyOf(next));
+        }
     }
 
     private static Set<String> topicsOf(Map<TopicPartition, Long> offsets) {

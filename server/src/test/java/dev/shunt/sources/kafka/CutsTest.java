@@ -253,21 +253,6 @@ class CutsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Debezium's transactions: a stall is missed if a source starts over 32,768 transactions behind it",
-            withExceptions = AssertionError.class)
-    void aStallIsFoundAtTheFarEndOfALongBacklog() {
-        announce();
-        send(LEFT, 0, "shop 0", NOW);
-        debezium.ends().add("shop", "0:1", Map.of("t", 2L), NOW);
-        for (int id = 1; id <= AnnouncedEnds.MOST_KEPT; id++) {
-            debezium.ends().add("shop", id + ":1", Map.of(), NOW + id);
-        }
-
-        assertThat(heldAt(LATE)).isEqualTo(Map.of(LEFT, 0L));
-    }
-
-    @Test
     void anEndThatHasBeenForgottenIsNotAwaited() {
         announce();
         send(LEFT, 0, "shop 0", NOW);
