@@ -29,6 +29,20 @@ So the parts are stored for each row, and no longer for each distinct text. An u
 Still open: a text from another view, or from a subquery that leaves the key out (`NodeLimitTest.andIfTheTextIsThatOfAView`). The binder does not know a view's key.
 A hash cannot stand in, as the only one is MD5, whose collisions would give wrong rows.
 
-## What is left
-A tester of the fixes for `LATERAL` found that a later join on `(tenant, id)`, whose `id` comes from the subquery, can be made before it, on the tenant alone. With 300 rows in each table
-the view touches 277,000 entries, and with 4,000 it is set aside. It has no wrong rows. No fix was tried. `JoinsOnKeysTest.norWhereAPartOfTheKeyComesFromALateralSubquery`.
+## A part of a key
+**How it showed.** A tester of the fixes for `LATERAL` found that a later join on `(tenant, id)`, whose `id` comes from the subquery, was made before it, on the tenant alone. With 300 rows in each table
+the view touched 277,000 entries, and with 4,000 it was set aside. It had no wrong rows. Of 112 such views that we then wrote, 53 made a product.
+
+**Causes and fixes.**
+- `JoinOrder` took a join for a lookup if a row finds one partner by way of any tables, also those that were not joined yet. It now goes by the two sides alone (`Dependencies.findsOneRow`).
+- Among joins that are no lookups, it took the tenant for as good a key as any. One on a part of a primary key, whose rest a later join brings, now comes after the others.
+- If the subquery's key can fail, as `code::int` can, its check was over the join without that key, in which the tenant is all that is left. `PendingConditions` now keeps only the rows for which the key fails in that join.
+
+One of the 112 is left, whose join on `(tenant, name)` is on no key. Without statistics, nothing tells which of its two columns is the tenant.
+
+**Tests.** `JoinsOnKeysTest.norWhereAPartOfTheKeyComesFromALateralSubquery` and `norWhereItComesFromAnInnerJoin`. No golden plan has changed.
+
+**Cost.** The planner's version is now 2, so a coordinator [plans the live text again](bug-one-failure-hid-another.md#plans-of-earlier-builds-stay) after an upgrade, and builds the checks that differ.
+The views that version 1 has planned have right rows, and are read meanwhile (`SemanticsTest.oneOfTheFirstPlannerIsNotSetAsideForThat`).
+Only at feature level 1, or if the coordinator is lost before they are replaced, are they withheld unless their form proves that.
+A live view keeps the order of joins that it has, as no other is cheaper to build. Drop and create one that stores such a product.

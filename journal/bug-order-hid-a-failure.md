@@ -15,8 +15,23 @@ Of 452 runs of 113 drawn views, 110 had answered where PostgreSQL always fails. 
 
 **Cost.** A check for such a key, if it can fail and is no column of the view. A graph in which one needs the time is planned once or twice more.
 An upgrade adds the check, and a view that has a bad row then fails until that is mended.
-A key that reads two tables is checked for each pair of their join, even where that join is otherwise made only on a read. A tester's `ORDER BY c.k + o.k` over a join of 400 million pairs
-had been fresh in 2.6 s, and was not after 30 s. Such an order decides nothing in a view, and can be left out.
+
+## The order of many pairs
+**How it showed.** A tester of that fix had `ORDER BY c.k + o.k` over a join of 400 million pairs. The view had been fresh in 2.6 s, and was not after 30 s.
+
+**Cause.** A view's last join is made only on a read. The check was the one store that needed its pairs.
+
+**Fix.** `GroupedHazard` groups each side by what the join reads of it. Of an operand of sums, products, quotients and casts (`MonotonicOperand`), a group keeps the least and the greatest value,
+and of a divisor also the two nearest to zero. The key fails for some pair just if it does for those. Any other column that it reads is a further key of the groups.
+We did not compute the key on a read, as one of a few rows would then hide the failure.
+
+400 drawn views over such joins ran on 4,599 sets of rows with extreme values. They fail just where PostgreSQL does, as before.
+
+**Tests.** `JoinsOnKeysTest.norForTheOrderOfAJoinThatIsComputedOnRead` and `FailingRowsTest.anOrderOverManyPairsFailsJustIfOneDoes`.
+
+**Cost.** A store of groups for each side. The error shows the key and the extremes of the groups in place of a row.
+
+**Still open**, with `norIfThatOrderIsNoArithmetic`: groups save nothing if both sides have as many as rows. So it is for `(a.x || b.y)::int`, a product of doubles, or a join by an inequality.
 
 ## What is left
 - **A subquery's order** counts only if the view just filters and projects its rows, and then only for those that it keeps (`aSubquerysOrderThatNothingFollowsCanFail`).

@@ -19,7 +19,8 @@ import java.util.TreeMap;
  * in a checkpoint of a later generation.
  */
 public final class SemanticsNote {
-    private static final String OWN = reasonFor(Semantics.ofThisProcess());
+    /** A note says nothing of plans, so it stays the same when the planner changes. */
+    private static final String OWN = reasonFor(Semantics.ofThisProcess().withFirstPlanner());
 
     private SemanticsNote() {}
 

@@ -128,6 +128,24 @@ class SemanticsTest {
     }
 
     @Test
+    void oneOfTheFirstPlannerIsNotSetAsideForThat() {
+        var rehearsal = new Rehearsal(1);
+        var setAside = new ArrayList<SetAside>();
+        var hasBegun = new AtomicBoolean();
+
+        assertIsPlannedAgain(rehearsal, OWN.withFirstPlanner(), step -> {
+            hasBegun.compareAndSet(false, step.equals(new Step.AdoptSemantics(OWN.withFirstPlanner())));
+            if (hasBegun.get()) {
+                setAside.addAll(rehearsal.cluster.state().published().setAside());
+            }
+            return false;
+        });
+
+        assertThat(hasBegun).isTrue();
+        assertThat(setAside).isEmpty();
+    }
+
+    @Test
     void aViewThatWasPlannedOtherwiseIsPlannedAgainThoughTheCoordinatorIsLost() {
         assertIsPlannedAgain(new Rehearsal(1), new Step.AdoptSemantics(OWN)::equals);
     }

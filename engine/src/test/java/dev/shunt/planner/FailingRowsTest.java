@@ -494,6 +494,37 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
         rowsThatAreLeftOutFailNothing(query);
     }
 
+    /** The row that is written is the only one for which the key fails, and only once it has a partner. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "o.customer + e.id; 2147483647",
+                "o.customer - e.id; -2147483648",
+                "abs(e.id - o.customer); -2147483647",
+                "e.id * o.customer; 1000000000",
+                "e.id / o.customer; 0",
+                "e.id % o.customer; 0",
+                "(e.id / (o.customer / 100000.0))::smallint; -1",
+                "e.id + 10 / o.customer; 0"
+            })
+    void anOrderOverManyPairsFailsJustIfOneDoes(String key, int customer) throws SQLException {
+        String query = "SELECT e.id, o.id AS o FROM events e JOIN orders o ON o.code = e.ref ORDER BY " + key;
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            rig.mirror("INSERT INTO orders VALUES (1, -1000, 'none'), (2, 1000, 'none'), (3, %d, 'other')"
+                    .formatted(customer));
+            rig.verify("while it has no partner");
+
+            rig.mirror("UPDATE orders SET code = 'none' WHERE id = 3");
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
+            assertThatThrownBy(() -> rig.read("v")).isInstanceOf(SqlException.class);
+
+            rig.mirror("DELETE FROM orders WHERE id = 3");
+            rig.verify("once it is gone");
+        }
+    }
+
     @Test
     void anOrderOverAnotherViewOfTheTimeHasNoViewRefused() throws SQLException {
         String views = "SELECT id, ref FROM events WHERE now() - opened < id * INTERVAL '1 hour';"

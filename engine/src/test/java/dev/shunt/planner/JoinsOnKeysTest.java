@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
@@ -62,22 +63,49 @@ CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A join after a LATERAL subquery is made first, on the part of its key that does not come from the subquery",
-            withExceptions = AssertionError.class)
     void norWhereAPartOfTheKeyComesFromALateralSubquery() throws SQLException {
         noProductIsStoredOrWorkedThrough(
                 "SELECT p.id, d.name FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE id = p.code::int ORDER BY depot LIMIT 1) s ON true JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN LATERAL (SELECT depot FROM routes WHERE id = p.code::int ORDER BY depot LIMIT 1) s ON true",
+                "JOIN LATERAL (SELECT depot FROM routes WHERE depot = p.route ORDER BY id LIMIT 2) s ON true",
+                "JOIN routes s ON s.depot = p.code::int"
+            })
+    void norWhereItComesFromAnInnerJoin(String join) throws SQLException {
+        noProductIsStoredOrWorkedThrough(
+                "SELECT p.id, d.name FROM parcels p " + join + " JOIN bays d ON d.firm = p.firm AND d.id = s.depot");
+    }
+
+    /** All rows have one firm, so a write that met its partners would read a whole table. */
+    @ParameterizedTest
+    @ValueSource(strings = {"p.route + r.depot", "abs(p.code::int - r.code::int)", "p.route * 2 / (r.depot + 1)"})
+    void norForTheOrderOfAJoinThatIsComputedOnRead(String key) throws SQLException {
+        String query = "SELECT p.id, r.depot FROM parcels p JOIN routes r USING (firm) ";
+        for (String write : List.of("parcels VALUES (0, 0, '0', '{a}', 1)", "routes VALUES (0, 0, '0', 1)")) {
+            assertThat(touchedBy(write, query + "ORDER BY " + key) - touchedBy(write, query))
+                    .isLessThan(ROWS / 4);
+        }
+    }
+
+    private static long touchedBy(String insert, String query) throws SQLException {
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = loaded(postgres, query)) {
+            long before = rig.entriesTouched();
+            rig.mirror("INSERT INTO " + insert);
+            return rig.entriesTouched() - before;
+        }
+    }
+
     @Test
     @ExpectedToFail(
-            value =
-                    "A key of an ORDER BY that can fail, over both sides of a view's last join, is computed for every pair",
+            value = "A key of an ORDER BY that is no arithmetic, over both sides of a join, is computed for every pair",
             withExceptions = AssertionError.class)
-    void norForTheOrderOfAJoinThatIsComputedOnRead() {
-        assertThat(joinsWorkedThrough("ORDER BY p.route + r.depot")).isZero();
+    void norIfThatOrderIsNoArithmetic() throws SQLException {
+        norForTheOrderOfAJoinThatIsComputedOnRead("(p.code || r.code)::int");
     }
 
     @Test

@@ -21,7 +21,7 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
     private static final int VERSION = 2;
 
     /** Raised by a release that changes what some text is planned as. Planning that text again tells which views it touches. */
-    private static final long PLANNER_VERSION = 1;
+    private static final long PLANNER_VERSION = 2;
 
     /**
      * Earlier builds take this entry for the rules of a zone that no view names. So a coordinator of theirs keeps most stores,
@@ -47,6 +47,16 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
         var rules = new TreeMap<>(zones);
         rules.remove(PLANNER);
         return new Semantics(version, Collections.unmodifiableMap(rules), inheritsPlans);
+    }
+
+    /**
+     * Those of the builds with the first planner that had a version. The later ones only lay out and guard otherwise, so all views that
+     * it has planned have the right rows. A release that mends a planner's wrong rows must stop relying on that.
+     */
+    public Semantics withFirstPlanner() {
+        var all = new TreeMap<>(zones);
+        all.put(PLANNER, 1L);
+        return new Semantics(version, Collections.unmodifiableMap(all), inheritsPlans);
     }
 
     /** The stores whose own inputs may give other rows under the other semantics. */

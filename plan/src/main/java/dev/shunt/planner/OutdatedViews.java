@@ -54,6 +54,11 @@ public record OutdatedViews(List<String> views, List<String> doubtful, Set<Strin
         return new OutdatedViews(views, doubtful, unchecked, stores);
     }
 
+    /** For a version whose planner is known to give right rows. All stay in use until they are replaced. */
+    public OutdatedViews trusted() {
+        return new OutdatedViews(views, List.of(), Set.of(), Set.of());
+    }
+
     /** The doubtful ones as they are in the version in which they were found. */
     public List<DoubtfulView> formsIn(GraphVersion version) {
         return doubtful.stream()

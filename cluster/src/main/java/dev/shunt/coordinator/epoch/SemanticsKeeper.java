@@ -204,7 +204,7 @@ public final class SemanticsKeeper {
         } else {
             busy = true;
             term.await(
-                    term.inBackground(() -> findOutdated(journal)),
+                    term.inBackground(() -> findOutdated(journal, before.equals(own.withFirstPlanner()))),
                     found -> {
                         busy = false;
                         outdated = Optional.of(found);
@@ -238,19 +238,19 @@ public final class SemanticsKeeper {
         inheritance = Optional.empty();
     }
 
-    private Outdated findOutdated(Journal journal) {
+    private Outdated findOutdated(Journal journal, boolean trusted) {
         var migrations = new HashSet<Long>();
         var doubtful = new LinkedHashSet<DoubtfulView>();
-        OutdatedViews live = examine(journal.live(), journal, doubtful);
+        OutdatedViews live = examine(journal.live(), journal, trusted, doubtful);
         for (RunningMigration current : journal.running()) {
             if (current.swapped()) {
                 continue;
             }
             List<String> views =
-                    examine(current.plan().next(), journal, doubtful).doubtful();
+                    examine(current.plan().next(), journal, trusted, doubtful).doubtful();
             current.plan()
                     .rebuild()
-                    .ifPresent(rebuild -> examine(rebuild.restoration().next(), journal, doubtful));
+                    .ifPresent(rebuild -> examine(rebuild.restoration().next(), journal, trusted, doubtful));
             if (journal.inTransition().contains(current)
                     && current.plan().tables().stream().map(TableChange::name).anyMatch(views::contains)) {
                 migrations.add(current.migration().id());
@@ -259,8 +259,8 @@ public final class SemanticsKeeper {
         return new Outdated(journal.revision(), live, migrations, doubtful);
     }
 
-    private OutdatedViews examine(GraphVersion version, Journal journal, Set<DoubtfulView> doubtful) {
-        OutdatedViews found = outdatedIn(version, journal);
+    private OutdatedViews examine(GraphVersion version, Journal journal, boolean trusted, Set<DoubtfulView> doubtful) {
+        OutdatedViews found = trusted ? outdatedIn(version, journal).trusted() : outdatedIn(version, journal);
         doubtful.addAll(found.formsIn(version));
         return found;
     }

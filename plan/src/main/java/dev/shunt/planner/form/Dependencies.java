@@ -2,10 +2,12 @@ package dev.shunt.planner.form;
 
 import dev.shunt.expression.Function;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What rows have in common if they agree on some terms, going by keys and equalities. */
 public final class Dependencies {
@@ -37,6 +39,21 @@ public final class Dependencies {
         dependencies.fixedInstances.add(instance);
         dependencies.close();
         return dependencies;
+    }
+
+    /** Whether a row of each of some instances leaves one row of each of the others, in a join of just these. */
+    public static boolean findsOneRow(Rows rows, Set<Instance> given, Set<Instance> others) {
+        Predicate<Instance> isJoined = instance -> given.contains(instance) || others.contains(instance);
+        List<Term> conditions = rows.conditions().stream()
+                .filter(condition -> Terms.leaves(condition).stream()
+                        .allMatch(leaf -> rows.classOf(leaf).stream()
+                                .map(Term.Leaf::instance)
+                                .anyMatch(isJoined)))
+                .toList();
+        var dependencies = new Dependencies(rows, List.of());
+        dependencies.fixedInstances.addAll(given);
+        dependencies.close(others, conditions);
+        return others.stream().allMatch(instance -> instance.isAttachment() || dependencies.fixes(instance));
     }
 
     /** Terms that no two of the rows share, if any are known. */
@@ -73,7 +90,8 @@ public final class Dependencies {
 
     public boolean fixes(Instance instance) {
         if (instance.atom() instanceof Atom.Attachment attachment) {
-            return !attachment.multiplies() && instance.anchors().stream().allMatch(this::fixes);
+            return fixedInstances.contains(instance)
+                    || (!attachment.multiplies() && instance.anchors().stream().allMatch(this::fixes));
         }
         return fixedInstances.contains(instance);
     }
@@ -94,15 +112,19 @@ public final class Dependencies {
     }
 
     private void close() {
+        close(rows.instances(), rows.conditions());
+    }
+
+    private void close(Collection<Instance> instances, List<Term> conditions) {
         int before = -1;
         while (before != equal.size() + fixedInstances.size()) {
             before = equal.size() + fixedInstances.size();
-            for (Instance instance : rows.instances()) {
+            for (Instance instance : instances) {
                 if (!fixedInstances.contains(instance) && (knowsAll(instance.key()) || knowsAll(instance.place()))) {
                     fixedInstances.add(instance);
                 }
             }
-            rows.conditions().forEach(this::followEquality);
+            conditions.forEach(this::followEquality);
         }
     }
 

@@ -38,6 +38,8 @@ final class JoinOrder {
         /** No row finds more than one match. */
         LOOKUP,
         MANY_MATCHES,
+        /** A later join brings the rest of the key. What there is of it, such as a tenant, may match nearly every row. */
+        PART_OF_A_KEY,
         CROSS_PRODUCT
     }
 
@@ -347,10 +349,25 @@ final class JoinOrder {
 
     private Step join(Set<Instance> left, Set<Instance> right) {
         Set<Instance> reach = reach(left);
-        boolean lookup = right.stream().allMatch(instance -> instance.isAttachment() || reach.contains(instance));
         reach.addAll(reach(right));
-        Cost cost = !connected(left, right) ? Cost.CROSS_PRODUCT : lookup ? Cost.LOOKUP : Cost.MANY_MATCHES;
-        return new Step(cost, reach.size(), left, right, Optional.empty());
+        return new Step(cost(left, right), reach.size(), left, right, Optional.empty());
+    }
+
+    private Cost cost(Set<Instance> left, Set<Instance> right) {
+        if (!connected(left, right)) {
+            return Cost.CROSS_PRODUCT;
+        }
+        if (Dependencies.findsOneRow(rows, left, right)) {
+            return Cost.LOOKUP;
+        }
+        return awaitsKey(left, right) || awaitsKey(right, left) ? Cost.PART_OF_A_KEY : Cost.MANY_MATCHES;
+    }
+
+    /** Whether all other instances would give the primary keys of the side's tables, though these do not. */
+    private boolean awaitsKey(Set<Instance> side, Set<Instance> joined) {
+        return side.stream().allMatch(instance -> instance.isAttachment() || instance.atom() instanceof Atom.Table)
+                && !Dependencies.findsOneRow(rows, joined, side)
+                && Dependencies.findsOneRow(rows, allBut(List.copyOf(side)), side);
     }
 
     private Step attach(Set<Instance> host, Instance instance) {

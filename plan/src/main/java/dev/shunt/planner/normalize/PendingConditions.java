@@ -75,10 +75,11 @@ final class PendingConditions {
     private NormalRelation filtered(boolean isApplied) {
         NormalRelation block = draft.block();
         Term condition = TermLogic.normalize(Terms.and(draft.pending()));
-        note.accept(block.rows(), condition);
         if (!Terms.usesClock(condition)) {
+            watchCondition(block.with(List.of(condition)));
             return block.where(condition);
         }
+        note.accept(block.rows(), condition);
         var stored = new ArrayList<Term>();
         var onRead = new ArrayList<Term>();
         for (Term conjunct : Terms.conjuncts(condition)) {
@@ -90,6 +91,26 @@ final class PendingConditions {
                         ? Terms.and(onRead)
                         : Terms.call(Function.COALESCE, Type.BOOLEAN, Terms.and(onRead), Terms.FALSE));
         return block.where(Terms.and(stored));
+    }
+
+    /**
+     * The rows have the condition as their column. If that has a key which closes a cycle, they may be joined on no more than a
+     * tenant. So each operand that can fail is watched over just the rows where it does, which keeps all others out of that join.
+     */
+    private void watchCondition(NormalRelation rows) {
+        Term condition = rows.columns().getFirst();
+        if (keys().allMatch(this::isLookup)) {
+            note.accept(rows.rows(), condition);
+            return;
+        }
+        Terms.conjuncts(condition).stream()
+                .flatMap(conjunct ->
+                        hasTwoSides(conjunct) ? ((Term.Call) conjunct).arguments().stream() : Stream.of(conjunct))
+                .filter(Risks::canFail)
+                .map(operand ->
+                        rows.where(Terms.present(Terms.call(Function.FAILURE_OF, Type.TEXT, Risks.culprit(operand)))))
+                .forEach(
+                        failing -> note.accept(failing.rows(), failing.columns().getFirst()));
     }
 
     private List<Term> conjuncts() {

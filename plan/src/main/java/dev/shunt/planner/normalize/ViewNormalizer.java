@@ -22,6 +22,7 @@ import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ final class ViewNormalizer {
 
     NormalView normalize() {
         NormalRelation block = evaluated(withGuards(view.query()));
-        view.checks().forEach(this::watch);
+        watch(view.checks());
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
@@ -72,13 +73,15 @@ final class ViewNormalizer {
         return guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
     }
 
-    /** It reads much of the view's query again, whose hazards are known. */
-    private void watch(Relation check) {
+    /** They read much of the view's query again, whose hazards are known. No store may need the pairs of a join but for them. */
+    private void watch(List<Relation> checks) {
         int before = hazards.size();
-        evaluated(withGuards(check));
-        for (Hazard hazard : takeHazardsFrom(before)) {
-            if (hazards.stream().map(Hazard::checkId).noneMatch(hazard.checkId()::equals)) {
-                hazards.add(hazard);
+        checks.forEach(check -> evaluated(withGuards(check)));
+        List<Hazard> found = takeHazardsFrom(before);
+        var known = new HashSet<>(hazards.stream().map(Hazard::checkId).toList());
+        for (Hazard hazard : found) {
+            if (known.add(hazard.checkId())) {
+                hazards.add(GroupedHazard.of(hazard));
             }
         }
     }
