@@ -251,7 +251,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
 - [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)
 - [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
-- [Open: unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
+- [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
 - [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
 - [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)

@@ -12,6 +12,7 @@ import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,6 +41,10 @@ class PostgresSourceTest {
             CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
             INSERT INTO t VALUES (-1, 1, repeat('a', 3000)), (1, 1, repeat('a', 3000));
             CREATE PUBLICATION shunt FOR TABLE t WHERE (id > 0)""";
+    private static final String PARTITIONED = """
+            CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT) PARTITION BY RANGE (id);
+            CREATE TABLE first PARTITION OF t FOR VALUES FROM (0) TO (10);
+            CREATE PUBLICATION shunt FOR TABLE t WITH (publish_via_partition_root)""";
 
     @Test
     void aRowWhoseChangeWasRejectedOutlastsACopy() throws SQLException {
@@ -54,7 +60,6 @@ class PostgresSourceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the catalog can be judged only after the TRUNCATE", withExceptions = AssertionError.class)
     void whatCameBeforeAnUnreadableRecordIsCommittedThoughATruncationFollows() throws SQLException {
         try (var server = new FollowedServer(
                 "CREATE TABLE t (id INT PRIMARY KEY, v INT);",
@@ -66,6 +71,68 @@ class PostgresSourceTest {
             server.await(State.STOPPED, "cannot read");
             assertThat(server.rows("t")).containsExactly("1 1");
         }
+    }
+
+    @Test
+    void soIsALargeBacklogWithATruncationOfItsOwnAndTheSourceThenGoesOnWithoutACopy() throws SQLException {
+        try (var server = new FollowedServer(NOTES + "CREATE TABLE u (id INT PRIMARY KEY, v INT);", """
+                CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); CREATE TABLE u (id INT PRIMARY KEY, v INT);
+                INSERT INTO u VALUES (1, 1); CREATE PUBLICATION shunt FOR TABLE t, u""")) {
+            server.follow("t", "u");
+            server.pause();
+            server.execute(
+                    "TRUNCATE u; INSERT INTO u VALUES (2, 2)",
+                    "INSERT INTO t SELECT n, 1, repeat('a', 1000) FROM generate_series(1, 5000) n",
+                    "INSERT INTO u VALUES (3, 3); INSERT INTO t VALUES (0, 70000, '')",
+                    "TRUNCATE t",
+                    "INSERT INTO t VALUES (1, 2, 'b')");
+            declareWithoutRejects(server, "t", "u");
+            server.await(State.STOPPED, "cannot read");
+            assertThat(server.rows("t")).hasSize(5000);
+            assertThat(server.rows("u")).containsExactly("2 2");
+
+            server.declare("t", "u");
+            server.awaitSame("t");
+            server.awaitSame("u");
+            assertThat(server.rows("rejects")).singleElement().asString().contains("change 2 of transaction");
+        }
+    }
+
+    @Test
+    void soIsWhatCameBeforeANewPartition() throws SQLException {
+        try (var server = new FollowedServer(NOTES, PARTITIONED)) {
+            server.follow("t");
+            server.pause();
+            server.execute(
+                    "INSERT INTO t VALUES (1, 1, 'a')",
+                    "INSERT INTO t VALUES (2, 70000, 'a')",
+                    "CREATE TABLE later PARTITION OF t FOR VALUES FROM (10) TO (20)",
+                    "INSERT INTO t VALUES (11, 1, 'a')");
+            declareWithoutRejects(server, "t");
+            server.await(State.STOPPED, "change 1 of transaction");
+            assertThat(server.rows("t")).containsExactly("1 1 a");
+
+            server.declare("t");
+            server.catchUp();
+            assertThat(server.rows("t")).containsExactly("1 1 a", "11 1 a");
+        }
+    }
+
+    @Test
+    void butNotWhatCameAfterAChangeThatSentNothing() throws SQLException {
+        try (var server = new FollowedServer(NOTES, PARTITIONED + "; INSERT INTO t VALUES (1, 1, 'a')")) {
+            server.follow("t");
+            server.pause();
+            server.execute("TRUNCATE first", "INSERT INTO t VALUES (2, 1, 'a')", "INSERT INTO t VALUES (3, 70000, 'a')");
+            declareWithoutRejects(server, "t");
+            server.await(State.STOPPED, "of the copy");
+            assertThat(server.rows("t")).containsExactly("1 1 a");
+        }
+    }
+
+    private static void declareWithoutRejects(FollowedServer server, String... tables) {
+        SourceSpec spec = server.spec(Arrays.stream(tables).collect(Collectors.toMap(name -> name, name -> name)));
+        server.declare(Map.of("source", new SourceSpec(spec.tables(), Optional.empty(), spec.postgres(), spec.kafka())));
     }
 
     @Test

@@ -26,6 +26,10 @@ final class ChangeStream {
     private final Changes changes;
     private final List<Origin> origins;
     private final GapWatch gaps;
+    private final Optional<StopAhead> stop;
+
+    /** The place before the {@link #stop}, once the stream has passed it and is read only to explain the catalog. */
+    private Optional<Position> beforeStop = Optional.empty();
 
     private Position position;
     /** The beginning of a transaction that the server's queries cannot see yet. */
@@ -35,13 +39,14 @@ final class ChangeStream {
     private boolean hasCommitted;
     private State reported = State.STARTING;
 
-    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes, GapWatch gaps) {
+    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes, GapWatch gaps, Optional<StopAhead> stop) {
         this.server = server;
         this.sink = sink;
         this.position = position;
         this.changes = changes;
         this.origins = origins;
         this.gaps = gaps;
+        this.stop = stop;
     }
 
     void follow(long from) throws SQLException {
@@ -128,7 +133,8 @@ final class ChangeStream {
         try {
             message = deferred.isPresent() ? deferred : stream.poll();
         } catch (Halt halt) {
-            throw commitBefore(halt, stream);
+            commitBefore(halt, stream);
+            throw beforeStop.isPresent() ? stop.orElseThrow().halt() : halt;
         }
         if (message.isEmpty()) {
             changes.heardOf(stream.lastHeardOf());
@@ -143,6 +149,9 @@ final class ChangeStream {
             changes.heardOf(begin.commitLsn());
             commit(stream);
         }
+        if (message.get() instanceof PgOutputMessage.Begin begin && beforeStop.isEmpty() && isStop(begin.commitLsn())) {
+            stopBefore(begin, stream);
+        }
         if (message.get() instanceof PgOutputMessage.Begin begin && !gaps.admits(begin.transaction())) {
             deferred = message;
             return false;
@@ -151,9 +160,35 @@ final class ChangeStream {
         try {
             changes.apply(message.get());
         } catch (Halt halt) {
-            throw commitBefore(halt, stream);
+            commitBefore(halt, stream);
+            if (isKeptBackBy(halt) && !isStop(changes.commitLsn())) {
+                throw new StopAhead(changes.commitLsn(), halt);
+            }
+            throw halt;
         }
         return true;
+    }
+
+    private boolean isStop(long commitLsn) {
+        return stop.filter(ahead -> ahead.isAt(commitLsn)).isPresent();
+    }
+
+    /** Whether transactions or a copy before the one that stops the source wait for the catalog to be judged. */
+    private boolean isKeptBackBy(Halt halt) {
+        return halt.state() == State.STOPPED
+                && changes.mayCommit()
+                && gaps.awaited().isPresent()
+                && (!changes.last().equals(position.last()) || heldCopy().isPresent());
+    }
+
+    /** Does nothing if a copy lies beyond this transaction, as that may have passed over its record. */
+    private void stopBefore(PgOutputMessage.Begin begin, SlotStream stream) throws SQLException {
+        changes.heardOf(begin.commitLsn());
+        if (changes.mayCommit()) {
+            beforeStop = Optional.of(position.at(changes.appliedUpTo(), changes.last()));
+            changes.applyNoMore();
+            commit(stream);
+        }
     }
 
     /** The place of a copy that is yet to be committed. */
@@ -161,11 +196,10 @@ final class ChangeStream {
         return Optional.of(changes.holdUntil()).filter(lsn -> lsn > position.lsn());
     }
 
-    private Halt commitBefore(Halt halt, SlotStream stream) throws SQLException {
+    private void commitBefore(Halt halt, SlotStream stream) throws SQLException {
         if (halt.state() == State.STOPPED && changes.mayCommit()) {
             commit(stream);
         }
-        return halt;
     }
 
     /** Does nothing if the catalog cannot be judged yet. */
@@ -173,7 +207,8 @@ final class ChangeStream {
         // A copy is committed at its own place, or changes that come faster than copies would keep every one from
         // landing.
         long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
-        Optional<Position> next = gaps.review(position.at(lsn, changes.last()));
+        Optional<Position> next = gaps.review(position.at(lsn, changes.last()))
+                .map(judged -> beforeStop.map(place -> place.vouchedForBy(judged)).orElse(judged));
         if (next.isEmpty()) {
             return;
         } else if (next.get().isBroken()) {
@@ -183,6 +218,9 @@ final class ChangeStream {
         position = next.get();
         hasCommitted = true;
         stream.confirm(position.lsn());
+        if (beforeStop.isPresent()) {
+            throw stop.orElseThrow().halt();
+        }
     }
 
     /** Drops all that is not committed, as any of it may have come after the trouble, and notes the broken tables. */

@@ -39,6 +39,7 @@ final class Changes {
 
     private int changeNumber;
     private boolean inTransaction;
+    private boolean isApplying = true;
     private long appliedUpTo;
 
     /**
@@ -66,6 +67,16 @@ final class Changes {
 
     boolean inTransaction() {
         return inTransaction;
+    }
+
+    /** That of the transaction which has begun last. */
+    long commitLsn() {
+        return current.commitLsn();
+    }
+
+    /** From now on only the {@link GapWatch} hears of what comes, though {@link #appliedUpTo} moves on. */
+    void applyNoMore() {
+        isApplying = false;
     }
 
     /** False until the stream has been checked, and has caught up with any copy that is waiting for it. */
@@ -130,7 +141,9 @@ final class Changes {
                 described = Optional.empty();
                 oids.forEach(this::requireNoAncestor);
                 oids.forEach(oid -> followed(oid).ifPresent(table -> {
-                    sink.truncate(table.target);
+                    if (isApplying) {
+                        sink.truncate(table.target);
+                    }
                     gaps.truncated(oid, current.transaction());
                 }));
             }
@@ -160,7 +173,7 @@ final class Changes {
     /** An ancestor that was in the publication for a while leaves no trace in the catalog. */
     private void requireNoAncestor(long oid) {
         for (Target target : descendants.getOrDefault(oid, List.of())) {
-            if (current.commitLsn()
+            if (isApplying && current.commitLsn()
                     >= Math.max(start.lsn(), start.copyOf(target).lsn().orElseThrow())) {
                 throw new CopyNeeded(
                         target, "the server has sent its changes as those of a table that it is a part of");
@@ -174,14 +187,17 @@ final class Changes {
         Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
         described = Optional.empty();
         followed(oid).ifPresent(table -> {
-            if (table.lost.isPresent()) {
+            if (isApplying && table.lost.isPresent()) {
                 throw Origin.lostColumn(table.lost.get(), table.target);
             }
-            if (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get()))) {
+            if (isApplying && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get())))) {
                 throw new CopyNeeded(table.target, "the server has named its rows by another key");
             }
             Optional.ofNullable(unusedLayouts.remove(oid)).ifPresent(columns -> gaps.described(oid, columns));
             partition.ifPresent(relation -> gaps.written(oid, relation.oid(), current.transaction()));
+            if (!isApplying) {
+                return;
+            }
             try {
                 action.accept(table);
             } catch (Unreadable why) {

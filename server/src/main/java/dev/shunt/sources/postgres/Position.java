@@ -119,6 +119,16 @@ record Position(
                 slot, lsn, tables, Optional.of(next), last, places.filter(_ -> timeline.equals(Optional.of(next))));
     }
 
+    /**
+     * This place, with what the catalog was found to be at a later one. All between the two has been judged, so files and partitions
+     * may be noted early. A new column would be missed in the changes that came before it, so its table is copied again.
+     */
+    Position vouchedForBy(Position later) {
+        var next = new TreeMap<>(later.tables);
+        next.replaceAll((table, copy) -> copy.isBroken() || copy.columns.equals(tables.get(table).columns) ? copy : copy.unfinished());
+        return withTables(next);
+    }
+
     Position withTables(Map<Integer, Copy> next) {
         return new Position(slot, lsn, next, timeline, last, places);
     }

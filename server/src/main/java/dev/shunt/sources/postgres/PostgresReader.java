@@ -23,6 +23,18 @@ public final class PostgresReader {
 
     /** Ends only by throwing. */
     public static void run(SourceSpec.Postgres spec, Sink sink) {
+        Optional<StopAhead> stop = Optional.empty();
+        while (true) {
+            try {
+                read(spec, sink, stop);
+            } catch (StopAhead found) {
+                sink.rollBack();
+                stop = Optional.of(found);
+            }
+        }
+    }
+
+    private static void read(SourceSpec.Postgres spec, Sink sink, Optional<StopAhead> stop) {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
         try (var server = new Server(spec)) {
             position = position.on(Timeline.continuing(position, server));
@@ -44,7 +56,7 @@ public final class PostgresReader {
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(
                     sink, position, origins, gaps, confirmed, copier.replaces() ? position.furthestLsn() : 0);
-            new ChangeStream(server, sink, position, origins, changes, gaps).follow(confirmed);
+            new ChangeStream(server, sink, position, origins, changes, gaps, stop).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();
             throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
