@@ -21,6 +21,15 @@ A tester of the fix found both.
 - With 500 rows that stayed unreadable, a PostgreSQL table was copied for each update that left out a large value. The copy that was to clear the stale rows marked them again.
   A copy has the whole row, so it now marks only one that differs in a column of varying length. No other can be left out. `PostgresSourceTest.manyRowsThatStayUnreadableCostOneCopy`.
 
-## What is left
-If 500 rows stay unreadable and do differ in such a column, each of those updates still costs a copy, and its rejects. The stale rows are written with every commit, so their
-number is bounded. To drop the rows, as before, or not to mark them, would end the copies and make the table wrong. `PostgresSourceTest` shows it.
+## A copy for each update
+**How it showed.** The fix for the second left this as a known issue. If 500 rows stayed unreadable and did differ in such a column, each update that left out a large value still cost a copy, and its rejects.
+
+**Cause.** The stale rows are written with every commit, so their number is bounded, and beyond it no row is trusted. The copy that was to clear them reached that bound again.
+
+**Fix.** The run that has made a copy has seen every row. It keeps all that were rejected, then and since, in a scratch map (`RejectedRows`), each with the columns that were unreadable. Any other row lends its large values.
+An update that is unreadable itself, or leaves out an unreadable value, is rejected without a copy. Nothing more is written to the log.
+
+**Tests.** `PostgresSourceTest.soDoTheyIfTheirLargeValuesHaveChangedToo`, and the one after it.
+
+**Cost.** A lookup for each change of a table that has had rejects since this run copied it. While there are 500 such rows, the first of those updates after a restart or a failover still costs a copy, and so does
+one that makes a rejected row readable without sending its large value. Only a copy can mend that row.

@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL source at moments that only a test which holds its commits can choose. */
 class PostgresSourceTest {
@@ -123,7 +122,8 @@ class PostgresSourceTest {
         try (var server = new FollowedServer(NOTES, PARTITIONED + "; INSERT INTO t VALUES (1, 1, 'a')")) {
             server.follow("t");
             server.pause();
-            server.execute("TRUNCATE first", "INSERT INTO t VALUES (2, 1, 'a')", "INSERT INTO t VALUES (3, 70000, 'a')");
+            server.execute(
+                    "TRUNCATE first", "INSERT INTO t VALUES (2, 1, 'a')", "INSERT INTO t VALUES (3, 70000, 'a')");
             declareWithoutRejects(server, "t");
             server.await(State.STOPPED, "of the copy");
             assertThat(server.rows("t")).containsExactly("1 1 a");
@@ -132,7 +132,8 @@ class PostgresSourceTest {
 
     private static void declareWithoutRejects(FollowedServer server, String... tables) {
         SourceSpec spec = server.spec(Arrays.stream(tables).collect(Collectors.toMap(name -> name, name -> name)));
-        server.declare(Map.of("source", new SourceSpec(spec.tables(), Optional.empty(), spec.postgres(), spec.kafka())));
+        server.declare(
+                Map.of("source", new SourceSpec(spec.tables(), Optional.empty(), spec.postgres(), spec.kafka())));
     }
 
     @Test
@@ -287,11 +288,39 @@ class PostgresSourceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "with 500 rows that are unreadable and have other large values, each partial update costs a copy",
-            withExceptions = AssertionError.class)
     void soDoTheyIfTheirLargeValuesHaveChangedToo() throws SQLException {
         assertThat(rejectsOfASecondUpdateAfter("v = 70000, note = 'b'")).isZero();
+    }
+
+    @Test
+    void amongManyStaleRowsNoneLendsItsOldValueAndOnlyOneThatCanBeMendedCostsACopy() throws SQLException {
+        try (var server = new FollowedServer(
+                NOTES.replace("note TEXT", "note VARCHAR(3000)"),
+                LARGE_NOTES + "; INSERT INTO t SELECT i, 1, repeat('a', 3000) FROM generate_series(2, 601) i")) {
+            server.follow("t");
+            server.execute(
+                    "UPDATE t SET v = 70000, note = repeat('b', 3000) WHERE id > 3",
+                    "UPDATE t SET note = repeat('b', 3001) WHERE id = 3",
+                    "UPDATE t SET v = 2 WHERE id = 1");
+            eventually(() -> assertThat(server.rows("t")).anyMatch(row -> row.startsWith("1 2 a")));
+            int before = server.rows("rejects").size();
+
+            server.execute(
+                    "UPDATE t SET v = 70001 WHERE id = 4",
+                    "UPDATE t SET v = 2 WHERE id = 3",
+                    "UPDATE t SET v = 3 WHERE id = 3",
+                    "UPDATE t SET v = 70000, note = repeat('c', 3000) WHERE id = 2",
+                    "UPDATE t SET v = 2, note = repeat('d', 3000) WHERE id = 5",
+                    "UPDATE t SET v = 3 WHERE id = 5");
+            eventually(() -> assertThat(server.rows("t")).anyMatch(row -> row.startsWith("5 3 d")));
+            assertThat(server.rows("rejects")).hasSize(before + 4);
+            assertThat(server.rows("t")).anyMatch(row -> row.startsWith("3 1 a"));
+
+            server.execute("UPDATE t SET v = 2 WHERE id = 2");
+            eventually(() -> assertThat(server.rows("t")).anyMatch(row -> row.startsWith("2 2 c")));
+            server.execute("UPDATE t SET v = 2 WHERE id = 4");
+            eventually(() -> assertThat(server.rows("t")).anyMatch(row -> row.startsWith("4 2 b")));
+        }
     }
 
     /** Each copy rejects the 600 rows again. */

@@ -39,7 +39,14 @@ final class ChangeStream {
     private boolean hasCommitted;
     private State reported = State.STARTING;
 
-    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes, GapWatch gaps, Optional<StopAhead> stop) {
+    ChangeStream(
+            Server server,
+            Sink sink,
+            Position position,
+            List<Origin> origins,
+            Changes changes,
+            GapWatch gaps,
+            Optional<StopAhead> stop) {
         this.server = server;
         this.sink = sink;
         this.position = position;
@@ -208,7 +215,8 @@ final class ChangeStream {
         // landing.
         long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
         Optional<Position> next = gaps.review(position.at(lsn, changes.last()))
-                .map(judged -> beforeStop.map(place -> place.vouchedForBy(judged)).orElse(judged));
+                .map(judged ->
+                        beforeStop.map(place -> place.vouchedForBy(judged)).orElse(judged));
         if (next.isEmpty()) {
             return;
         } else if (next.get().isBroken()) {

@@ -7,6 +7,7 @@ import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Changes {
     private record Table(Target target, long copiedAt, RowLayout layout, Optional<String> lost, boolean hasSameKey) {}
 
     private final Sink sink;
+    private final RejectedRows rejected;
     private final Position start;
     private final List<Origin> origins;
     private final Map<Long, Table> tables = new HashMap<>();
@@ -46,12 +48,20 @@ final class Changes {
      * @param confirmed where the stream begins, which may be before the position
      * @param holdUntil all that comes before this place joins the sink's open transaction
      */
-    Changes(Sink sink, Position position, List<Origin> origins, GapWatch gaps, long confirmed, long holdUntil) {
+    Changes(
+            Sink sink,
+            RejectedRows rejected,
+            Position position,
+            List<Origin> origins,
+            GapWatch gaps,
+            long confirmed,
+            long holdUntil) {
         this.gaps = gaps;
         this.holdUntil = holdUntil;
         resume = new ResumeCheck(position, confirmed);
         last = position.last();
         this.sink = sink;
+        this.rejected = rejected;
         this.origins = origins;
         start = position;
         appliedUpTo = position.lsn();
@@ -143,6 +153,7 @@ final class Changes {
                 oids.forEach(oid -> followed(oid).ifPresent(table -> {
                     if (isApplying) {
                         sink.truncate(table.target);
+                        rejected.clear(table.target);
                     }
                     gaps.truncated(oid, current.transaction());
                 }));
@@ -173,8 +184,9 @@ final class Changes {
     /** An ancestor that was in the publication for a while leaves no trace in the catalog. */
     private void requireNoAncestor(long oid) {
         for (Target target : descendants.getOrDefault(oid, List.of())) {
-            if (isApplying && current.commitLsn()
-                    >= Math.max(start.lsn(), start.copyOf(target).lsn().orElseThrow())) {
+            if (isApplying
+                    && current.commitLsn()
+                            >= Math.max(start.lsn(), start.copyOf(target).lsn().orElseThrow())) {
                 throw new CopyNeeded(
                         target, "the server has sent its changes as those of a table that it is a part of");
             }
@@ -190,7 +202,8 @@ final class Changes {
             if (isApplying && table.lost.isPresent()) {
                 throw Origin.lostColumn(table.lost.get(), table.target);
             }
-            if (isApplying && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get())))) {
+            if (isApplying
+                    && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get())))) {
                 throw new CopyNeeded(table.target, "the server has named its rows by another key");
             }
             Optional.ofNullable(unusedLayouts.remove(oid)).ifPresent(columns -> gaps.described(oid, columns));
@@ -213,27 +226,55 @@ final class Changes {
         if (table.layout.isPartial(row)) {
             throw new CopyNeeded(table.target, "a row has entered the publication without its large values");
         }
-        sink.add(table.target.upsert(table.layout.row(row)));
+        try {
+            add(table, table.target.upsert(table.layout.row(row)));
+        } catch (Unreadable why) {
+            rejected.add(table.target, () -> table.layout.key(row), table.layout.blame(row, new BitSet()));
+            throw why;
+        }
     }
 
     private void update(Table table, PgOutputMessage.Update update) {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
-        if (table.layout.isPartial(row) && sink.hasLostTrackOfStaleRows(table.target)) {
-            throw new CopyNeeded(table.target, "it has many rejects, and an update has left out a large value");
-        }
         Object[] oldKey = table.layout.key(update.old().orElse(row));
         RowChange arrival;
         try {
-            arrival = table.target.upsert(table.layout.row(row, () -> sink.current(table.target, oldKey)));
+            arrival = table.target.upsert(table.layout.row(row, () -> before(table, oldKey, row)));
         } catch (Unreadable why) {
             sink.markStale(table.target, () -> oldKey);
             sink.markStale(table.target, () -> table.layout.key(row));
+            BitSet blamed = table.layout.blame(
+                    row,
+                    rejected.blamedIn(table.target, table.target.delete(oldKey).key()));
+            rejected.add(table.target, () -> oldKey, blamed);
+            rejected.add(table.target, () -> table.layout.key(row), blamed);
             throw why;
         }
         RowChange departure = table.target.delete(oldKey);
         if (!Arrays.equals(departure.key(), arrival.key())) {
             sink.add(departure);
         }
-        sink.add(arrival);
+        add(table, arrival);
+    }
+
+    private void add(Table table, RowChange upsert) {
+        sink.add(upsert);
+        rejected.remove(table.target, upsert.key());
+    }
+
+    /** The row from which an update takes the values that it leaves out. A copy is asked for only if it may mend the row. */
+    private Object[] before(Table table, Object[] oldKey, Tuple row) {
+        Target target = table.target;
+        if (!sink.hasLostTrackOfStaleRows(target)) {
+            return sink.current(target, oldKey);
+        }
+        BitSet blamed = rejected.blamedIn(target, target.delete(oldKey).key());
+        if (blamed.intersects(table.layout.leftOutOf(row))) {
+            throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
+        }
+        Optional<Object[]> old =
+                rejected.areKnownIn(target) && blamed.isEmpty() ? sink.latestRow(target, oldKey) : Optional.empty();
+        return old.orElseThrow(
+                () -> new CopyNeeded(target, "it has many rejects, and an update has left out a large value"));
     }
 }

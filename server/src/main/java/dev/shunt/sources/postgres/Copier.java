@@ -9,6 +9,7 @@ import dev.shunt.sources.sink.Unreadable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,12 +34,14 @@ final class Copier {
 
     private final Server server;
     private final Sink sink;
+    private final RejectedRows rejected;
     private Position position;
     private boolean replaces;
 
-    Copier(Server server, Sink sink, Position position) {
+    Copier(Server server, Sink sink, RejectedRows rejected, Position position) {
         this.server = server;
         this.sink = sink;
+        this.rejected = rejected;
         this.position = position;
     }
 
@@ -60,6 +63,7 @@ final class Copier {
             for (Origin origin : unfinished) {
                 if (replaces) {
                     sink.truncate(origin.target());
+                    rejected.clear(origin.target());
                 }
                 copy(origin, connection, lsn);
                 position = position.with(
@@ -146,8 +150,10 @@ final class Copier {
             } catch (Unreadable why) {
                 String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
                 sink.reject(place, layout.describe("copy", tuple), why);
-                if (replaces) {
-                    sink.keep(target, () -> layout.key(tuple), old -> layout.differsIn(largeColumns, tuple, old));
+                if (replaces
+                        && !sink.keep(
+                                target, () -> layout.key(tuple), old -> layout.differsIn(largeColumns, tuple, old))) {
+                    rejected.add(target, () -> layout.key(tuple), layout.blame(tuple, new BitSet()));
                 }
             }
             if (!replaces) {

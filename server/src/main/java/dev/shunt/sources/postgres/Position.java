@@ -125,7 +125,8 @@ record Position(
      */
     Position vouchedForBy(Position later) {
         var next = new TreeMap<>(later.tables);
-        next.replaceAll((table, copy) -> copy.isBroken() || copy.columns.equals(tables.get(table).columns) ? copy : copy.unfinished());
+        next.replaceAll((table, copy) ->
+                copy.isBroken() || copy.columns.equals(tables.get(table).columns) ? copy : copy.unfinished());
         return withTables(next);
     }
 

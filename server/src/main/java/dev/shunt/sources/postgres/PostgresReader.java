@@ -36,7 +36,8 @@ public final class PostgresReader {
 
     private static void read(SourceSpec.Postgres spec, Sink sink, Optional<StopAhead> stop) {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
-        try (var server = new Server(spec)) {
+        try (var server = new Server(spec);
+                var rejected = new RejectedRows(sink)) {
             position = position.on(Timeline.continuing(position, server));
             var origins = new ArrayList<Origin>();
             for (Map.Entry<String, String> table :
@@ -51,11 +52,11 @@ public final class PostgresReader {
             long confirmed = new Slot(server, position.slot()).takeOver(position);
             position = ResumeCheck.ofSlot(position, confirmed);
             var copier = new Copier(
-                    server, sink, position.hasCopies() ? position : position.at(confirmed, Optional.empty()));
+                    server, sink, rejected, position.hasCopies() ? position : position.at(confirmed, Optional.empty()));
             position = copier.copyUnfinished(origins);
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(
-                    sink, position, origins, gaps, confirmed, copier.replaces() ? position.furthestLsn() : 0);
+                    sink, rejected, position, origins, gaps, confirmed, copier.replaces() ? position.furthestLsn() : 0);
             new ChangeStream(server, sink, position, origins, changes, gaps, stop).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -36,12 +37,36 @@ final class RowLayout {
 
     /** Whether the tuple lacks the value of a column that the target has. */
     boolean isPartial(Tuple tuple) {
-        for (int place : places) {
-            if (place != ABSENT && tuple.isUnchanged(place)) {
-                return true;
+        return !leftOutOf(tuple).isEmpty();
+    }
+
+    /** The target's columns whose values the tuple lacks. */
+    BitSet leftOutOf(Tuple tuple) {
+        var columns = new BitSet();
+        for (int column = 0; column < places.length; column++) {
+            columns.set(column, places[column] != ABSENT && tuple.isUnchanged(places[column]));
+        }
+        return columns;
+    }
+
+    /**
+     * The columns for which a tuple was rejected: those that it has unreadable values in, and those that it leaves out of the ones
+     * that were blamed {@code before}. If there are none, as in a row that is too large, it is all of them.
+     */
+    BitSet blame(Tuple tuple, BitSet before) {
+        BitSet columns = leftOutOf(tuple);
+        columns.and(before);
+        for (int column = 0; column < places.length; column++) {
+            try {
+                var _ = places[column] == ABSENT ? null : target.parse(column, tuple.text(places[column]));
+            } catch (Unreadable _) {
+                columns.set(column);
             }
         }
-        return false;
+        if (columns.isEmpty()) {
+            columns.set(0, places.length);
+        }
+        return columns;
     }
 
     /** {@code before} is asked only if the tuple leaves out a column that the target has. */

@@ -3,6 +3,7 @@ package dev.shunt.sources.sink;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
@@ -149,12 +150,22 @@ public final class Sink implements AutoCloseable {
         if (stale.mayHold(key)) {
             throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
         }
-        Optional<RowChange> pending = batch.latestLike(key);
-        Optional<Object[]> row = pending.isPresent()
+        return latestRow(target, keyRow)
+                .orElseThrow(() ->
+                        new Unreadable("it leaves a large value unchanged, but " + target.name() + " has no such row"));
+    }
+
+    /** As {@link #current}, for a reader that knows by itself that the row is not stale. */
+    public Optional<Object[]> latestRow(Target target, Object[] keyRow) {
+        Optional<RowChange> pending = batch.latestLike(target.delete(keyRow));
+        return pending.isPresent()
                 ? pending.filter(change -> !change.deletes()).map(target::rowOf)
                 : committedRow(target, keyRow);
-        return row.orElseThrow(
-                () -> new Unreadable("it leaves a large value unchanged, but " + target.name() + " has no such row"));
+    }
+
+    /** The reader closes it. */
+    public ScratchMap scratchMap() {
+        return database.scratchMap(_ -> {});
     }
 
     /** Whether what has been added since the last commit leaves a row with this one's key. */
@@ -185,18 +196,21 @@ public final class Sink implements AutoCloseable {
      * Puts a row back as it was at the last commit, in a table that is being replaced, as its new version is rejected.
      *
      * @param isStale whether the old row may lack a large value of the new version
+     * @return whether there was an old row, and it is not stale
      */
-    public void keep(Target target, Supplier<Object[]> keyRow, Predicate<Object[]> isStale) {
+    public boolean keep(Target target, Supplier<Object[]> keyRow, Predicate<Object[]> isStale) {
         try {
             RowChange key = target.delete(keyRow.get());
-            committedRow(target, keyRow.get()).ifPresent(old -> {
-                batch.repeat(() -> batch.add(target.upsert(old)));
-                if (isStale.test(old)) {
-                    stale = stale.with(key);
-                }
-            });
+            Optional<Object[]> old = committedRow(target, keyRow.get());
+            old.ifPresent(row -> batch.repeat(() -> batch.add(target.upsert(row))));
+            if (old.filter(isStale).isPresent()) {
+                stale = stale.with(key);
+                return false;
+            }
+            return old.isPresent();
         } catch (Unreadable _) {
             // No row has a key that is unreadable.
+            return false;
         }
     }
 
