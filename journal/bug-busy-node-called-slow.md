@@ -30,3 +30,21 @@ That cost another election, and the next generation ran on two nodes. Views lagg
 The scenario `slow` held with both fixes, and its four verdicts were those of its four faults. Neither `storm` nor the referee was run again.
 
 **Cost.** A node whose own link is slow has up to one more empty message under way to each peer.
+
+## A node that had just started was called slow
+**How it showed.** `WrongVouchIT` failed in CI, at loads of 100 and 290 on 32 cores: it waited 45 s for `healthy`, while the node that had just started counted as slow in its network.
+The logs of the promise check have the same verdict after dozens of restarts, for 10 to 72 s.
+
+**Causes.** Three nodes with TLS ran on three cores, beside 24 busy loops, and logged their canaries. A follower was restarted without its log twice, and was called slow both times, for 41 and 26 s.
+- The canaries start before the transport does. So the first round trip waited for the rest of the node to start, and for a handshake in a cold JVM: 3.7 s. A canary that hangs counts in every sample, and it filled the window.
+- A node that is slow in its network sends echoes of 64 kB, and must get under 2.5 times what the others need for 4 kB. They took 10 ms. Its own took 30 to 50, as it waited for a core in the middle of
+  encrypting them. Every excess began the probation again. The arithmetic took over 100 ms on all nodes.
+- The check's logs also have nodes that were slow in their processor after one pause, with the length of that pause. A pause counts for six samples of sixteen. But arithmetic that it interrupted counted it for two more,
+  which made it the median. On a busy machine the arithmetic runs for much of the time.
+
+**Fix.** `Canaries` does not time the first round trip, nor arithmetic beside a pause of over a second, which counts by itself. In `SlowNodes`, a flush or a round trip is harmless up to twice the time of the node's own arithmetic.
+
+**Tests.** `CanariesTest`, and in `SlowNodesTest`, `aWaitForTheProcessorIsNotBlamedOnTheNetworkOrTheDisk` and `onABusyMachineASlowLinkIsFoundAndTakenBackWhenItIsWell`. None uses real time.
+The same three nodes then had no verdict in three restarts, on a busier machine. `healthy` still took 47 to 58 s there, of which the node needed 32 s to start and answer. So a machine can still be too slow for the 45 s of `WrongVouchIT`.
+
+**Cost.** Where the arithmetic takes 50 ms, as on a node with three threads for each core, a link is slow from 100 ms and no longer from 40. A link that is slow from a node's start is found one round trip later.

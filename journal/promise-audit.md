@@ -828,7 +828,7 @@ Further testers then took each fix and most of its repairs, and found more, many
 |---|---|
 | 5c491d5e | Passed |
 | a51ca553 | Failed: a test that was expected to fail passed, as its bug had just been fixed |
-| bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged, and no fix was tried |
+| bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged. [The cause was mended later](bug-busy-node-called-slow.md#a-node-that-had-just-started-was-called-slow) |
 | ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm` |
 
 **Seed 41** rolled a migration back "without cause". We first took that for an error of the simulation's audit, and let the audit allow it. The reviewer of that change showed that

@@ -22,6 +22,8 @@ public final class Canaries implements SpeedGauge {
     /** Under half the window, so that one pause, however long, is not taken for slowness. Two in a row are. */
     private static final int MOST_TICKS_FOR_A_PAUSE = 6;
 
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
+
     private static final int SMALL_BYTES = 4 << 10;
     private static final int LARGE_FLUSH_BYTES = 2 << 20;
     private static final int LARGE_ECHO_BYTES = 64 << 10;
@@ -56,6 +58,8 @@ public final class Canaries implements SpeedGauge {
 
     public void start() {
         echoes.serve();
+        // The first round trip waits for the rest of the node to start, and for its connections to open.
+        network.disregard();
         loop.schedule(TICK, this::tick);
     }
 
@@ -87,6 +91,11 @@ public final class Canaries implements SpeedGauge {
                 collected.multipliedBy(4).compareTo(late.plus(TICK).multipliedBy(3)) >= 0;
         add(processorTimes, processor.latency().plus(mostlyCollected ? collected : Duration.ZERO), late);
         add(timesLessCollections, processor.latencyLessExcused(), late.minus(collected));
+        if (late.compareTo(LONG_PAUSE) > 0) {
+            // Arithmetic that was caught in the pause would show it in the next samples too, and so fill half the
+            // window.
+            processor.disregard();
+        }
         diskTimes.add(disk.latency());
         networkTimes.add(network.latency());
         latest = new Latencies(

@@ -17,6 +17,7 @@ final class Canary {
     private Duration excusedBefore = Duration.ZERO;
     private Duration lastTook = Duration.ZERO;
     private Duration lastExcused = Duration.ZERO;
+    private boolean counts = true;
 
     Canary(EventLoop loop, Supplier<CompletableFuture<?>> task) {
         this(loop, task, () -> Duration.ZERO);
@@ -31,14 +32,14 @@ final class Canary {
 
     /** How long the last run took, or the present one has taken so far if that is longer. So one that hangs shows. */
     synchronized Duration latency() {
-        return runningSince
+        return countingSince()
                 .map(loop::since)
                 .filter(age -> age.compareTo(lastTook) > 0)
                 .orElse(lastTook);
     }
 
     synchronized Duration latencyLessExcused() {
-        Duration soFar = runningSince
+        Duration soFar = countingSince()
                 .map(since -> loop.since(since).minus(excused.get().minus(excusedBefore)))
                 .orElse(Duration.ZERO);
         return Collections.max(List.of(soFar, lastTook.minus(lastExcused), Duration.ZERO));
@@ -52,9 +53,23 @@ final class Canary {
         }
     }
 
+    /** The last run does not count, nor does the next to end. */
+    synchronized void disregard() {
+        lastTook = Duration.ZERO;
+        lastExcused = Duration.ZERO;
+        counts = false;
+    }
+
+    private Optional<Duration> countingSince() {
+        return runningSince.filter(_ -> counts);
+    }
+
     private synchronized void ended() {
-        lastTook = loop.since(runningSince.orElseThrow());
-        lastExcused = excused.get().minus(excusedBefore);
+        if (counts) {
+            lastTook = loop.since(runningSince.orElseThrow());
+            lastExcused = excused.get().minus(excusedBefore);
+        }
+        counts = true;
         runningSince = Optional.empty();
     }
 }

@@ -25,6 +25,7 @@ public final class SlowNodes {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
 
     private static final int TIMES_THE_OTHERS = 5;
+    private static final int TIMES_THE_ARITHMETIC = 2;
 
     /** When all nodes get busy at once, their canaries show it up to this far apart. */
     private static final Duration CONFIRMATION = Duration.ofMillis(500);
@@ -170,9 +171,17 @@ public final class SlowNodes {
                         && own.micros(resource)
                                 > share
                                         * Math.max(
-                                                resource.harmlessMicros(),
+                                                harmlessMicros(resource, own),
                                                 TIMES_THE_OTHERS * usualMicros(resource, others)))
                 .findFirst();
+    }
+
+    /** A flush and a round trip wait for a core several times, so where cores are scarce their times tell of little else. */
+    private static long harmlessMicros(Resource resource, Latencies own) {
+        return switch (resource) {
+            case PROCESSOR -> resource.harmlessMicros();
+            case DISK, NETWORK -> Math.max(resource.harmlessMicros(), TIMES_THE_ARITHMETIC * own.processorMicros());
+        };
     }
 
     /** The median, which of two is the slower. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodesTest {
@@ -87,6 +88,27 @@ class SlowNodesTest {
         assertThat(nodes.all()).isEmpty();
     }
 
+    /** The figures are those of a node that had just started, beside eight busy loops for each core. */
+    @Test
+    void aWaitForTheProcessorIsNotBlamedOnTheNetworkOrTheDisk() {
+        report(60, millis(120, 20, 88), millis(100, 15, 10), millis(100, 15, 9));
+        report(60, millis(300, 531, 10), millis(280, 100, 10), millis(280, 100, 9));
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    /** Its echoes are then sixteen times as large as those of the others, and are encrypted by code that is still cold. */
+    @Test
+    void onABusyMachineASlowLinkIsFoundAndTakenBackWhenItIsWell() {
+        report(1, millis(120, 20, 400), millis(100, 15, 10), millis(100, 15, 9));
+        assertThat(nodes.all()).isEqualTo(Map.of(FIRST, Resource.NETWORK));
+        report(11, millis(120, 20, 48), millis(100, 15, 10), millis(100, 15, 9));
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    private static Latencies millis(long processor, long disk, long network) {
+        return new Latencies(1_000 * processor, 1_000 * disk, 1_000 * network);
+    }
+
     private void assertProbation(int seconds) {
         flushesTake(1, 900, 1, 1);
         flushesTake(seconds - 1, 1, 1, 1);
@@ -96,9 +118,17 @@ class SlowNodesTest {
     }
 
     private void flushesTake(double forSeconds, long... millisByNode) {
+        report(
+                forSeconds,
+                LongStream.of(millisByNode)
+                        .mapToObj(flush -> new Latencies(4_000, 1_000 * flush, 300))
+                        .toArray(Latencies[]::new));
+    }
+
+    private void report(double forSeconds, Latencies... byNode) {
         var up = new TreeMap<NodeId, Latencies>();
-        for (int node = 0; node < millisByNode.length; node++) {
-            up.put(new NodeId(node), new Latencies(4_000, 1_000 * millisByNode[node], 300));
+        for (int node = 0; node < byNode.length; node++) {
+            up.put(new NodeId(node), byNode[node]);
         }
         for (int step = 0; step < 10 * forSeconds; step++) {
             now = now.plusMillis(100);
