@@ -18,7 +18,23 @@ committed one, and the leader coordinates only when it has applied them all. Tha
 The disks of `mixture` are gone, so that this was its cause too is inferred, from the same signs.
 
 **Why it is left.** No timeout or order is at fault, so only less work would help: more snapshots, which cost every cluster, or a replay up to the mark of what is committed before
-the election, which Ratis does not offer. Neither was tried. The log's thread also waits for `Machine`'s lock during the replay, but that deposed no leader.
+the election, which Ratis does not offer. The log's thread also waits for `Machine`'s lock during the replay, but that deposed no leader.
+
+**Tried, and undone: a snapshot every 1,000 entries.** The check's `heavy` ran once without and once with it, on three cores, and 12 busy loops began as all nodes were killed.
+Other work made the second machine about one and a half times slower, as the first row shows.
+
+| Seconds | As it is | With more snapshots |
+|---|--:|--:|
+| From the JVM's first line until it serves SQL | 5.9 | 8.4 |
+| Checking the log, and asking the others | 1.5 | 4.8 |
+| Restoring the ledger | 1.9, with no snapshot | 6.9, from 2 MB |
+| Loading Ratis, and the election | 5.8 | 9.5 |
+| The replay, until the leader coordinates | 13.8, of 2,920 entries | 5.7, of 241 |
+| In all | 28.9 | 35.3 |
+
+So it saved perhaps a fifth. Much of the cost is that of running the ledger's codecs for the first time, which moved from the replay to the restore. A log that is close to 64 MB would gain more; that was not measured.
+But the snapshots had grown to 2 MB after three minutes, so they nearly doubled what the log writes. And the log is purged behind them, which leaves less of it to mend a follower or a damaged snapshot from.
+`RatisLogTest` would have passed, though the wait remained.
 
 **Test.** `RatisLogTest.aRestartOfAllDoesNotWaitForAReplayOfTheWholeLog`, expected to fail. It counts the entries that are replayed, and measures no time.
 
@@ -31,3 +47,19 @@ publication of the new generation for service. In `mixture` all reads ended toge
 **Test.** `CostlyLoadTest.aClusterThatRestartsInALoadIsNotHealthyBeforeItAnswersReads`.
 
 **Cost.** After a failover in a large load, `healthy` comes up to one part of the load later.
+
+## Views that were set aside waited 43 s for their rebuild: not fixed
+**How it showed.** The promise check's `heavy` broke P3 after a kill of all nodes, [(be)](promise-audit.md#2027-01-06-heavy-and-team-at-2bf98133).
+
+**Cause.** The same: steps that each need the one before, in JVMs that have just started and get a part of a core. The run was repeated beside busy loops, with each step logged.
+
+| Seconds | In the check | Beside 12 loops on three cores |
+|---|--:|--:|
+| From when the views were set aside until the nodes had died and started again | 9 | 33, of which the killed processes took 21 to exit |
+| Until one coordinated | 19 | 23 |
+| Until the new generation had replayed the heavy write | 7, to `healthy` | 9 |
+| Planning the rebuild, and estimating it | 8 | 6 and 5 |
+| In all | 43 | 76 |
+
+No step failed or was tried again, and the only pause is the half second of `SetAsideRebuilds`. The rebuild must wait for the heavy write, which would otherwise overwhelm its new stores too,
+and it needs the estimate to know that it fits the disk. The status named the views as set aside throughout, whenever there was a coordinator to ask.

@@ -860,3 +860,16 @@ Not run in this round's last days: the scripts in the first list of findings for
 and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.
 
 At fd2249aa, 20 of the 21 probes on lost data passed. That of S1 could not run, for want of a Python module.
+
+## 2027-01-06: `heavy` and `team` at 2bf98133
+A tester ran each once, with `--seed 738419`, on four cores. The load was up to 130 on 32 cores. **There was no wrong answer and no lost write.**
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `heavy` | 2,398 | 3,800 | 2 | 5.9, 6.2 | **P3 broken** (be) |
+| `team` | 4,839 | 9,205 | 16 | 6.3, 5.8 | Held |
+
+**(be) After a kill of all, views that were set aside had no rebuild for 43 s**, where the judge allows 30. For 28 s there was no coordinator, and the judge also counts the 7 s of those in which no node served.
+Nothing hung: [a cold start on few cores takes that long](bug-no-coordinator-after-a-restart.md#views-that-were-set-aside-waited-43-s-for-their-rebuild-not-fixed). It stands as broken, and the judge was not changed.
+To find that, `heavy` was run twice more with that seed, on three cores with added logging, and busy loops from the kill on. Both broke P3 and nothing else: the first in the same way, with 76 s.
+The second had more snapshots, and took 74 s there on a busier machine. Its longest wait was one of 75 s, as in (ax).
