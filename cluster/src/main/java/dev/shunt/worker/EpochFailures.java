@@ -28,6 +28,10 @@ final class EpochFailures {
     static CompletableFuture<ToWorker.EpochReport> report(EpochId epoch, Throwable failure) {
         return switch (Futures.cause(failure)) {
             case StoreFailure overrun
+            when overrun.isDueToWrites() ->
+                CompletableFuture.completedFuture(
+                        ToWorker.EpochReport.of(EpochFailure.dueToWrites(overrun.stores(), overrun.whyIndivisible())));
+            case StoreFailure overrun
             when overrun.getCause() == null ->
                 CompletableFuture.completedFuture(ToWorker.EpochReport.of(overrun.whyIndivisible()
                         .map(why -> EpochFailure.indivisible(overrun.stores(), why))

@@ -9,6 +9,7 @@ import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.BuildStep;
+import dev.shunt.engine.shard.BuiltRows;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.engine.shard.ShardReport;
 import java.util.ArrayList;
@@ -55,7 +56,12 @@ final class Backfills {
             }
         }
         return new BuildStep(
-                order, builder, starting, attaching, builder.begin(epoch, program, starting, resuming, order));
+                order,
+                builder,
+                starting,
+                attaching,
+                new BuiltRows(order),
+                builder.begin(epoch, program, starting, resuming, order));
     }
 
     EpochOutcome end(Program program, BuildStep step, List<ShardReport> reports) {

@@ -249,7 +249,7 @@ final class EpochDriver {
         epoch = epoch.next();
         failures.epochStarted(point, work.writes(), piece.changeRows());
         if (!piece.agreed().computed().isEmpty()) {
-            failures.attaching(work.writes().end(), piece.agreed().computed());
+            failures.attaching(work.writes().end());
         }
         loadFeed.taken(work.writes());
         Optional<Dataflow> dataflow =

@@ -23,7 +23,6 @@ import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +45,8 @@ import org.slf4j.event.Level;
  */
 final class EpochFailureHandler {
     private static final Logger LOG = LoggerFactory.getLogger(EpochFailureHandler.class);
+
+    private static final String TOO_MUCH = "changes too many of its rows at once, or takes too long or too much memory";
 
     /** Each try costs a replay, so a part with no more transactions than this is not split again. */
     private static final int FEW_TRANSACTIONS = 64;
@@ -76,7 +77,7 @@ final class EpochFailureHandler {
     private final DeferredWrites deferred;
     private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
-    private final BufferedWrites buffered = new BufferedWrites();
+    private final DoubtfulOverruns doubtful = new DoubtfulOverruns();
     private final Splits splits = new Splits();
     private Optional<Epoch> running = Optional.empty();
     private boolean withinTransaction;
@@ -112,8 +113,7 @@ final class EpochFailureHandler {
     }
 
     /** The epoch that ends at this point attaches a backfill. */
-    void attaching(CommitPoint point, Collection<BackfillId> backfills) {
-        buffered.attaching(backfills, term.state().journal().dataflow());
+    void attaching(CommitPoint point) {
         deferred.attaching(point);
     }
 
@@ -173,22 +173,26 @@ final class EpochFailureHandler {
         List<StoreId> stores = failure.stores();
         List<StoreId> built = stores.stream().filter(this::isBuilt).toList();
         if (!built.isEmpty() && (epoch.pieceRows > 0 || epoch.rowsWritten == 0)) {
-            return migrationOverran(built, failure.whyIndivisible(), epoch);
+            return migrationOverran(built, failure, epoch);
         }
         if (epoch.rowsWritten > 0 && failure.whyIndivisible().isEmpty() && split(epoch)) {
             return CompletableFuture.completedFuture(null);
         }
-        String reason =
-                "a write just before commit point %d changes too many of its rows at once, or takes too long or too much memory"
-                        .formatted(epoch.to.position());
+        String reason = "a write just before commit point %d %s".formatted(epoch.to.position(), TOO_MUCH);
+        return blameWrites(stores, reason, epoch.from, epoch.writes);
+    }
+
+    private CompletableFuture<?> blameWrites(
+            List<StoreId> stores, String reason, CommitPoint from, List<Portion> suspects) {
         buildingOn(stores).stream()
-                .filter(current -> giveWay(current, stores, SetAside.Cause.HEAVY_WRITE, reason) instanceof Step.Requeue)
-                .forEach(current -> deferred.overwhelmed(current.migration(), stores, epoch.from, epoch.writes));
+                .filter(this::canBeginAgain)
+                .forEach(current -> deferred.overwhelmed(current.migration(), stores, from, suspects));
         return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
     }
 
     /** If writes beside the piece were the cause, their replay shows it, as that has no piece. */
-    private CompletableFuture<?> migrationOverran(List<StoreId> stores, Optional<String> whyIndivisible, Epoch epoch) {
+    private CompletableFuture<?> migrationOverran(List<StoreId> stores, EpochFailure failure, Epoch epoch) {
+        Optional<String> whyIndivisible = failure.whyIndivisible();
         List<RunningMigration> migrations = buildingOn(stores);
         List<Long> ids =
                 migrations.stream().map(current -> current.migration().id()).toList();
@@ -208,26 +212,32 @@ final class EpochFailureHandler {
                     pieces.mostRows());
             return CompletableFuture.completedFuture(null);
         }
-        if (migrations.stream().allMatch(RunningMigration::canBeRequeued)
-                && buffered.takeTheBlame(stores, term.state().journal().dataflow(), ids)) {
-            return blame(
-                    stores,
-                    SetAside.Cause.HEAVY_WRITE,
-                    "a write during its backfill changes too many of its rows at once, or takes too long or too much memory");
+        boolean canBeginAgain = migrations.stream().allMatch(this::canBeginAgain);
+        if (failure.isDueToWrites() && (canBeginAgain || !canGoOnInBulk(migrations))) {
+            // It may have waited in a buffer, so its size is not known.
+            return blameWrites(stores, "a write during its backfill " + TOO_MUCH, epoch.from, List.of());
         }
+        boolean inDoubt = (whyIndivisible.isEmpty() && epoch.pieceRows > 1)
+                || BackfillId.mixWithWritesIn(stores, term.state().journal().dataflow());
         return cannotGoOn(
                 stores,
-                whyIndivisible.orElse(
-                        "one row changes too many of its rows at once, or takes too long or too much memory"));
+                whyIndivisible.orElse("one row " + TOO_MUCH),
+                inDoubt && canBeginAgain && doubtful.allowRestartOf(ids)
+                        ? Optional.of("a row, which may be of a write during its backfill, " + TOO_MUCH)
+                        : Optional.empty());
     }
 
-    /** For stores that their migrations cannot build as they were planned. */
-    private CompletableFuture<?> cannotGoOn(List<StoreId> stores, String reason) {
+    /** For stores that their migrations cannot build as they were planned, or not from this snapshot. */
+    private CompletableFuture<?> cannotGoOn(List<StoreId> stores, String reason, Optional<String> reasonToBeginAgain) {
         List<RunningMigration> migrations = buildingOn(stores);
         if (canGoOnInBulk(migrations)) {
-            migrations.forEach(current ->
-                    pieces.awaitPlan(current.migration().id(), couldNotBuild(stores, current.plan(), reason)));
+            migrations.forEach(current -> pieces.awaitPlan(
+                    current.migration().id(),
+                    new AwaitedPlan(couldNotBuild(stores, current.plan(), reason), reasonToBeginAgain)));
             return CompletableFuture.completedFuture(null);
+        }
+        if (reasonToBeginAgain.isPresent()) {
+            return blame(stores, SetAside.Cause.HEAVY_WRITE, reasonToBeginAgain.get());
         }
         List<StoreId> failed = awaitingRebuild(migrations, stores);
         CompletableFuture<?> rolledBack = blame(stores, SetAside.Cause.TOO_LARGE, reason);
@@ -291,7 +301,9 @@ final class EpochFailureHandler {
             String reason = SetAside.KILLED_NODES;
             List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();
             term.afterwards(
-                    built.isEmpty() ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason) : cannotGoOn(built, reason),
+                    built.isEmpty()
+                            ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason)
+                            : cannotGoOn(built, reason, Optional.empty()),
                     () -> {});
         }
     }
@@ -300,6 +312,8 @@ final class EpochFailureHandler {
     void watchForStall(Map<NodeId, ToWorker.Report> reports) {
         Journal journal = term.state().journal();
         pieces.forget(migration -> journal.running(migration).isEmpty());
+        doubtful.forget(migration -> journal.running(migration).isEmpty()
+                && journal.queue().find(migration).isEmpty());
         for (RunningMigration waiting : journal.running()) {
             if (!endingStall && waiting.phase() != Phase.HELD && isStalled(waiting)) {
                 endStall(waiting, suspects(waiting, reports));
@@ -392,12 +406,15 @@ final class EpochFailureHandler {
     private Step giveWay(RunningMigration current, List<StoreId> stores, SetAside.Cause cause, String reason) {
         long id = current.migration().id();
         long now = term.loop().wallMillis();
-        Step again = new Step.Requeue(id, "it begins again, because " + reason, now);
-        return cause == SetAside.Cause.HEAVY_WRITE
-                        && current.canBeRequeued()
-                        && term.tooNew(again).isEmpty()
-                ? again
+        return cause == SetAside.Cause.HEAVY_WRITE && canBeginAgain(current)
+                ? new Step.Requeue(id, "it begins again, because " + reason, now)
                 : new Step.RollBack(id, couldNotBuild(stores, current.plan(), reason), now);
+    }
+
+    private boolean canBeginAgain(RunningMigration current) {
+        return current.canBeRequeued()
+                && term.tooNew(new Step.Requeue(current.migration().id(), "", 0))
+                        .isEmpty();
     }
 
     /** The migrations that build or hold anything that depends on these stores. */

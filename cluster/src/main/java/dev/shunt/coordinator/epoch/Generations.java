@@ -107,12 +107,12 @@ public final class Generations {
         return failures.unexplainedError();
     }
 
-    /** The migrations whose patches are too much for an epoch, each with the reason to give if it has to be rolled back. */
-    public SortedMap<Long, String> awaitingPlan() {
+    /** The migrations whose patches are too much for an epoch. */
+    public SortedMap<Long, AwaitedPlan> awaitingPlan() {
         return failures.pieces().awaitingPlan();
     }
 
-    /** It has another plan, or has been rolled back. */
+    /** It has another plan, begins again, or has been rolled back. */
     public void stopAwaitingPlan(long migration) {
         failures.pieces().forget(other -> other == migration);
     }

@@ -20,8 +20,8 @@ final class PieceLimit {
     /** The migrations whose pieces have passed the limit. */
     private final Set<Long> overran = new HashSet<>();
 
-    /** Those that wait for another plan, each with the reason to give if there is none. */
-    private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
+    /** Those that wait for another plan. */
+    private final SortedMap<Long, AwaitedPlan> awaitingPlan = new TreeMap<>();
 
     long mostRows() {
         return mostRows;
@@ -52,11 +52,11 @@ final class PieceLimit {
         mostRows = Math.min(mostRows, Math.max(1, failedRows / PARTS));
     }
 
-    void awaitPlan(long migration, String reason) {
-        awaitingPlan.put(migration, reason);
+    void awaitPlan(long migration, AwaitedPlan why) {
+        awaitingPlan.put(migration, why);
     }
 
-    SortedMap<Long, String> awaitingPlan() {
+    SortedMap<Long, AwaitedPlan> awaitingPlan() {
         return new TreeMap<>(awaitingPlan);
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.coordinator.epoch.AwaitedPlan;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
@@ -32,14 +33,14 @@ public final class BulkFallback {
     }
 
     public void review() {
-        SortedMap<Long, String> waiting = generations.awaitingPlan();
+        SortedMap<Long, AwaitedPlan> waiting = generations.awaitingPlan();
         if (busy || waiting.isEmpty() || !generations.isServing()) {
             return;
         }
         busy = true;
         long migration = waiting.firstKey();
-        String reason = waiting.get(migration);
-        LOG.warn("migration {} is planned again without patches, as {}", migration, reason);
+        AwaitedPlan awaited = waiting.get(migration);
+        LOG.warn("migration {} is planned again without patches, as {}", migration, awaited.reason());
         term.afterwards(
                 starter.untilDecided(() -> attempt(migration))
                         .exceptionally(failure -> {
@@ -49,10 +50,8 @@ public final class BulkFallback {
                         .thenComposeAsync(
                                 replanned -> replanned
                                         ? CompletableFuture.completedFuture(null)
-                                        : term.append(new Step.RollBack(
-                                                migration,
-                                                reason + "; --full-refresh may build it",
-                                                term.loop().wallMillis())),
+                                        : term.append(awaited.otherwise(
+                                                migration, term.loop().wallMillis())),
                                 term.loop()),
                 () -> {
                     busy = false;

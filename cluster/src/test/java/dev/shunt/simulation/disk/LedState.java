@@ -77,7 +77,7 @@ final class LedState implements ShardState {
 
     @Override
     public void put(int space, byte[] key, byte[] value) {
-        world.tell(observer -> observer.writing(space));
+        world.tell(observer -> observer.writing(space, key));
         open().put(space, key, value);
         writes++;
     }

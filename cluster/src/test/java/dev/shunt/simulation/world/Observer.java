@@ -38,4 +38,8 @@ public interface Observer {
 
     /** A shard is about to write to a space. What this throws, the write does. */
     default void writing(int space) {}
+
+    default void writing(int space, byte[] key) {
+        writing(space);
+    }
 }

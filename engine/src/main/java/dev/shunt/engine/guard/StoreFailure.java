@@ -10,25 +10,37 @@ public final class StoreFailure extends RuntimeException {
 
     private final transient List<StoreId> stores;
     private final String indivisible;
+    private final boolean dueToWrites;
 
     /** Fewer rows at a time might pass. */
     public StoreFailure(List<StoreId> stores) {
-        this(stores, "too much work for " + stores, null, null);
+        this(stores, "too much work for " + stores, null, null, false);
     }
 
     public StoreFailure(List<StoreId> stores, Throwable cause) {
-        this(stores, "could not compute " + stores, cause, null);
+        this(stores, "could not compute " + stores, cause, null, false);
     }
 
-    private StoreFailure(List<StoreId> stores, String message, Throwable cause, String indivisible) {
+    private StoreFailure(
+            List<StoreId> stores, String message, Throwable cause, String indivisible, boolean dueToWrites) {
         super(message, cause, false, false);
         this.stores = stores;
         this.indivisible = indivisible;
+        this.dueToWrites = dueToWrites;
     }
 
     /** For work that passes the limit however it is divided. {@code why} completes the word "because". */
     public static StoreFailure indivisible(List<StoreId> stores, String why) {
-        return new StoreFailure(stores, why, null, why);
+        return new StoreFailure(stores, why, null, why, false);
+    }
+
+    /** The same, in an epoch with a piece of a migration, none of whose built rows was a part of it. */
+    public StoreFailure dueToWrites() {
+        return new StoreFailure(stores, getMessage(), getCause(), indivisible, true);
+    }
+
+    public boolean isDueToWrites() {
+        return dueToWrites;
     }
 
     public List<StoreId> stores() {

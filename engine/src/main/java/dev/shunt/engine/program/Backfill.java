@@ -1,6 +1,7 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.BatchInput;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param shapes the segments that it builds
  * @param asChanges whether the store must take the result as changes. Otherwise the segments are simply put under it
  * @param awaited the backfills that must be done before its sources are whole
+ * @param reaches the other stores that its result reaches as changes
  */
 public record Backfill(
         BackfillId id,
@@ -25,7 +27,8 @@ public record Backfill(
         List<BatchInput> inputs,
         List<SegmentShape> shapes,
         boolean asChanges,
-        Set<BackfillId> awaited) {
+        Set<BackfillId> awaited,
+        Set<StoreId> reaches) {
     /** Each is scanned once on each shard. */
     public List<Source> sources() {
         return inputs.stream()

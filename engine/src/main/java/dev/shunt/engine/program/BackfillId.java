@@ -15,10 +15,9 @@ public record BackfillId(int store, int fill) implements Comparable<BackfillId> 
                 .toList();
     }
 
-    /** The store's backfill, if its rows are simply put under it. All changes that the store then applies come from writes. */
-    public static Optional<BackfillId> ifPutUnder(StoreId store, Dataflow dataflow) {
-        var order = new BackfillOrder(dataflow);
-        return order.idOf(store).filter(order::takesNoBuiltRows);
+    /** Whether any of these stores can get built rows, as changes, in the same epoch as those of writes. */
+    public static boolean mixWithWritesIn(List<StoreId> stores, Dataflow dataflow) {
+        return stores.stream().anyMatch(new BackfillOrder(dataflow)::mixesBuiltRowsWithWrites);
     }
 
     /** Empty if none of the store's inputs has a fill. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Finds which backfills wait for which, and whose results must be taken as changes.
@@ -61,10 +62,17 @@ final class BackfillOrder {
         return asChanges.contains(backfill);
     }
 
-    /** Whether no built row ever reaches the store as a change. */
-    boolean takesNoBuiltRows(BackfillId backfill) {
-        return !asChanges.contains(backfill)
-                && arriving.get(new StoreId(backfill.store())).isEmpty();
+    Set<StoreId> reachedBy(BackfillId backfill) {
+        return arriving.keySet().stream()
+                .filter(store -> arriving.get(store).contains(backfill))
+                .collect(Collectors.toSet());
+    }
+
+    /** The changes of its inputs without a fill wait in no buffer. */
+    boolean mixesBuiltRowsWithWrites(StoreId id) {
+        return stores.get(id) instanceof Store.Derived store
+                && store.inputs().stream().anyMatch(input -> input.fill().isEmpty())
+                && (!arriving.get(id).isEmpty() || asChanges.contains(ids.get(id)));
     }
 
     private void add(Store.Derived store) {

@@ -62,7 +62,14 @@ final class Compiler {
                 backfills.put(
                         node.store().id(),
                         new Backfill(
-                                id, target, inlet, inputs, shapes, order.isTakenAsChanges(id), order.awaitedBy(id)));
+                                id,
+                                target,
+                                inlet,
+                                inputs,
+                                shapes,
+                                order.isTakenAsChanges(id),
+                                order.awaitedBy(id),
+                                order.reachedBy(id)));
             });
         }
         return backfills;

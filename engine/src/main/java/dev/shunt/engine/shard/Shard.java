@@ -111,6 +111,7 @@ public final class Shard {
         Set<Integer> freed = step.attaching().isEmpty() ? new TreeSet<>() : rangeSpaces();
         for (ShardBackfill own : backfills.values()) {
             ShardGuard.runUntimed(List.of(own.backfill().target().store().id()), () -> takeBuilt(own, step));
+            step.builtRows().note(own);
         }
         if (!freed.isEmpty()) {
             freed.removeAll(rangeSpaces());
@@ -119,7 +120,7 @@ public final class Shard {
         if (!step.starting().isEmpty()) {
             start(step);
         }
-        return new ShardEpoch(this, program, step.order(), guard.forShard(id), writtenBefore);
+        return new ShardEpoch(this, program, step, guard.forShard(id), writtenBefore);
     }
 
     private Set<Integer> rangeSpaces() {

@@ -138,6 +138,10 @@ final class ShardBackfill {
         return phase == Phase.ATTACHED && !(unapplied.isEmpty() && buffer.isEmpty());
     }
 
+    boolean hasBuiltRowsLeft() {
+        return !unapplied.isEmpty();
+    }
+
     boolean isDone() {
         return phase == Phase.ATTACHED && !isApplying();
     }
@@ -246,13 +250,15 @@ final class ShardBackfill {
      * Takes an epoch's changes of the backfill's inputs, and adds to {@code sums} what the store is to apply now. That is
      * about {@code budget} rows beyond those that arrived, so the buffer shrinks however fast it is added to. Returns how
      * much of the budget it took.
+     *
+     * @param onlyBuiltRows whether the changes must wait, as some shard of this node applies built rows
      */
-    long take(List<Section> arrived, long budget, Sums sums) {
-        if (isDone()) {
+    long take(List<Section> arrived, long budget, boolean onlyBuiltRows, Sums sums) {
+        if (isDone() && !onlyBuiltRows) {
             arrived.forEach(sums::add);
             return 0;
         }
-        if (phase != Phase.ATTACHED || budget <= 0) {
+        if (phase != Phase.ATTACHED || budget <= 0 || (onlyBuiltRows && !hasBuiltRowsLeft())) {
             buffer.append(arrived);
             if (!arrived.isEmpty()) {
                 record();
@@ -265,10 +271,10 @@ final class ShardBackfill {
             taken += apply(unapplied.removeFirst(), budget + free - taken, sums);
         }
         taken = Math.max(0, taken - free);
-        if (unapplied.isEmpty()) {
+        if (!onlyBuiltRows) {
             taken += buffer.drain(arrived.stream().mapToLong(Section::length).sum(), budget - taken, sums);
         }
-        if (isDone()) {
+        if (isDone() && !onlyBuiltRows) {
             arrived.forEach(sums::add);
         } else {
             buffer.append(arrived);

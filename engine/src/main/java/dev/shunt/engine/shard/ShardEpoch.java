@@ -10,6 +10,7 @@ import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.guard.ShardGuard;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
@@ -33,6 +34,7 @@ public final class ShardEpoch {
     private final Program program;
     private final Outgoing outgoing;
     private final BuildOrder order;
+    private final BuiltRows builtRows;
     private final ShardGuard guard;
     private final Map<Integer, Long> writtenBefore;
 
@@ -57,12 +59,13 @@ public final class ShardEpoch {
     /** The same, by the migrations that have changes to apply. */
     private final Map<Integer, Long> rowsAppliedByMigration = new HashMap<>();
 
-    ShardEpoch(Shard shard, Program program, BuildOrder order, ShardGuard guard, Map<Integer, Long> writtenBefore) {
+    ShardEpoch(Shard shard, Program program, BuildStep step, ShardGuard guard, Map<Integer, Long> writtenBefore) {
         this.guard = guard;
         this.shard = shard;
         this.program = program;
         this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastPartials);
-        this.order = order;
+        this.order = step.order();
+        this.builtRows = step.builtRows();
         this.writtenBefore = writtenBefore;
         for (ShardBackfill own : shard.backfills.values()) {
             if (own.phase() == ShardBackfill.Phase.WAITING) {
@@ -110,12 +113,26 @@ public final class ShardEpoch {
     /** Any other level, given all that the shards sent to this one for it. */
     public void runLevel(int level, List<Parcel> parcels) {
         Inbox inbox = new Inbox(parcels);
-        for (StoreNode node : program.levels().get(level).stores()) {
-            if (node instanceof StoreNode.Derived derived) {
-                guard.run(List.of(derived.store().id()), () -> apply(derived, gather(derived, inbox)));
+        try {
+            for (StoreNode node : program.levels().get(level).stores()) {
+                if (node instanceof StoreNode.Derived derived) {
+                    guard.run(List.of(derived.store().id()), () -> apply(derived, gather(derived, inbox)));
+                }
             }
+            runSources(level);
+        } catch (StoreFailure failure) {
+            throw isLastWordOnAPiece(failure)
+                            && builtRows.leaveOnlyWritesFor(failure.stores(), shard.backfills.values())
+                    ? failure.dueToWrites()
+                    : failure;
         }
-        runSources(level);
+    }
+
+    /** Whether it is an overrun that no smaller piece could avoid. */
+    private boolean isLastWordOnAPiece(StoreFailure failure) {
+        return order.advances()
+                && failure.getCause() == null
+                && (failure.whyIndivisible().isPresent() || order.changeRows() == 1);
     }
 
     /** The partial aggregates that a store applies now. */
@@ -140,7 +157,9 @@ public final class ShardEpoch {
             long left = order.changeRows() / Math.max(1, rowsAppliedByMigration.size())
                     - rowsAppliedByMigration.getOrDefault(migrationOf(own), 0L);
             long budget = order.advances() ? Math.max(1, left / price) : 0;
-            long spent = price * own.take(inbox.take(own.backfill().inlet()), budget, sums);
+            long spent = price
+                    * own.take(
+                            inbox.take(own.backfill().inlet()), budget, builtRows.areAppliedFor(own.backfill()), sums);
             if (spent > 0) {
                 rowsApplied += spent;
                 rowsAppliedByMigration.merge(migrationOf(own), spent, Long::sum);
