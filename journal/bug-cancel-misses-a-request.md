@@ -28,5 +28,6 @@ It takes nobody else's without a number, but now waits for that planning, and na
 The last tester killed the coordinator during such a wait. `Arrival` was only in its memory, so the next one took the request for new, and dropped the colleague's table. A request now names
 the version that was live when it was first sent. That adds an optional field to `apply` and to the reply of `revision`. `UnansweredRequestsTest.norIfTheCoordinatorDiesWhileItWaits`.
 
-Its tester found a cost. Migrations since are counted by versions, and a rebuild that is rolled back makes one. If that ends while a request is planned, the request is refused needlessly
-if it edits what the migration before had edited. Run again, it passes.
+**A bug of that fix,** which its tester found. Migrations since are counted by versions, and a rebuild that is rolled back makes one, so the count reached one migration too far back. If such a rollback ended
+while a request was planned, the request was refused needlessly if it edited what that migration had edited. `LaterEdits` now counts those rollbacks, and knows them by the reason in their reports,
+so no format changes. `UnansweredRequestsTest.aRebuildThatWasRolledBackMeanwhileIsNoObstacle`, and the case after it.

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command may be stopped while its request is planned, and the next one must not overlook that request. */
 class UnansweredRequestsTest {
@@ -100,9 +99,6 @@ class UnansweredRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An apply is refused needlessly if a rebuild's rollback ends while it is planned",
-            withExceptions = AssertionError.class)
     void aRebuildThatWasRolledBackMeanwhileIsNoObstacle() {
         Rehearsal rebuilding = Change.REBUILD.rehearsal(1);
         Operator operator = rebuilding.cluster.operator;
@@ -118,6 +114,23 @@ class UnansweredRequestsTest {
                         .problem())
                 .as("the refusal")
                 .isEmpty();
+    }
+
+    @Test
+    void norDoesItHideWhatWentLiveBeforeIt() {
+        Rehearsal rebuilding = Change.REBUILD.rehearsal(1);
+        Operator operator = rebuilding.cluster.operator;
+        rebuilding.cluster.traffic.stop();
+        rebuilding.world.runFor(Duration.ofSeconds(5));
+        long sentAt = rebuilding.cluster.state().journal().live().number();
+        rebuilding.await(operator.offerInAView("extra", "SELECT * FROM customers", PLAIN, "bob"));
+        var _ = rebuilding.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, _ -> rebuilding.cancelNow());
+        rebuilding.migrate(Change.REBUILD.target());
+
+        assertThat(rebuilding
+                        .await(operator.offerPlain("ann", Optional.of(sentAt)))
+                        .problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("extra", "by bob"));
     }
 
     /** The later one may take it back, and can be told so only once it is in the journal. */

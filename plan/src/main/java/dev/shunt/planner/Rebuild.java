@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Map;
@@ -11,4 +12,12 @@ import java.util.Map;
  * @param restoration the way back: it fills anew the stores that stopped, and leads to the old definitions over them.
  *     The views stand where they stopped until it is swapped in
  */
-public record Rebuild(List<String> views, Map<StoreId, StoreId> images, Plan restoration) {}
+public record Rebuild(List<String> views, Map<StoreId, StoreId> images, Plan restoration) {
+    /** Reports keep it, and are known by it. */
+    static final String REASON = "its old copy stops, and says that it is catching up, while the new is built";
+
+    /** Whether these are the tables of a plan that stops views. Their class does not tell, as views that were set aside have it too. */
+    public static boolean isListedIn(List<TableChange> tables) {
+        return tables.stream().anyMatch(table -> table.reason().equals(REASON));
+    }
+}

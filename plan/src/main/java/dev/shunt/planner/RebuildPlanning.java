@@ -30,7 +30,6 @@ import java.util.stream.Stream;
  * not read it themselves. One that they read and that must stay fresh is forked for them, and the fork is never fed.
  */
 final class RebuildPlanning {
-    private static final String REASON = "its old copy stops, and says that it is catching up, while the new is built";
     private static final String STOPS_TOO = "it stops meanwhile, with the view above it that is rebuilt";
 
     private final GraphVersion live;
@@ -192,7 +191,7 @@ final class RebuildPlanning {
                 table.name(),
                 table.action(),
                 rebuilt ? ChangeClass.REBUILD : table.changeClass(),
-                rebuilt ? REASON : table.reason() + "; " + STOPS_TOO,
+                rebuilt ? Rebuild.REASON : table.reason() + "; " + STOPS_TOO,
                 table.obstacle(),
                 table.readsFrom());
     }

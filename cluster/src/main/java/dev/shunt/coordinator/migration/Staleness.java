@@ -18,15 +18,17 @@ final class Staleness {
 
     static Optional<String> ofGraph(Expectation expected, Journal journal) {
         long live = journal.live().number();
-        if (live == expected.version()
-                && Expectation.fingerprintOf(journal.live().sources()).equals(expected.fingerprint())) {
+        boolean sameDefinitions =
+                Expectation.fingerprintOf(journal.live().sources()).equals(expected.fingerprint());
+        if (live == expected.version() && sameDefinitions) {
             return Optional.empty();
         }
         String since = LaterEdits.since(expected.version(), journal).stream()
                 .map(Staleness::describe)
                 .collect(Collectors.joining());
+        // The way back from a rebuild makes a version, and edits nothing.
         return Optional.of(
-                since.isEmpty()
+                since.isEmpty() && !(sameDefinitions && live > expected.version())
                         ? "The plan was made for a graph that is not this cluster's." + ADVICE
                         : "The plan was made for version %d, and version %d is live now.%s%s"
                                 .formatted(expected.version(), live, since, ADVICE));
