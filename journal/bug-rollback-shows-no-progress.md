@@ -10,4 +10,12 @@
 
 **Test.** `EveryStepTest.theWayBackFromACancelledRebuildIsCounted`.
 
-**What is left.** In one run `seconds_left` rose from 48 to 59 s during a rollback, and stood there a few seconds before the end. That was not traced, and has no test.
+## `seconds_left` rose until the end
+**How it showed.** In the same check it rose from 48 to 59 s during a rollback. Staged with `--cpu-share 1%` and as many groups as rows, it rose from 10 to 13 s, on the way there too.
+
+**Cause.** `Countdown` took a written row for three times the work of a scanned one. But a share holds back the scans, which then take nearly all the time, and rows count as written only after them.
+So at the end of the scans it took a quarter to be done, and the migration to be far slower than estimated.
+
+**Fix.** With a share, the part done is that of the rows to be read. The time can still rise if the work really is slower than estimated, or has more rows.
+
+**Test.** `CountdownTest.theTimeLeftFallsWithScansThatAreHeldBackThoughNoRowIsWrittenYet`.

@@ -67,7 +67,8 @@ public record RunningMigration(
     /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
     public Optional<Countdown> countdown() {
         return standstill.map(stopped -> {
-            var countdown = new Countdown(migration.estimate(), plan().transition(), stopped.sinceMillis());
+            var countdown =
+                    new Countdown(migration.estimate(), migration.pacing(), plan().transition(), stopped.sinceMillis());
             countdown.count(progress.rowsScannedByFill(), progress.rowsWrittenByStore());
             return countdown;
         });

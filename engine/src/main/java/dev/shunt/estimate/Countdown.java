@@ -13,14 +13,17 @@ public final class Countdown {
     private static final double MOST_DONE = 0.95;
 
     private final Estimate estimate;
+    private final boolean isHeldBack;
     private final long sinceMillis;
     /** Those of the transition's stores and fills. The way back from a rebuild must not count the way there. */
     private final Set<Integer> numbers = new HashSet<>();
 
-    private double steps;
+    private long rowsScanned;
+    private long rowsWritten;
 
-    public Countdown(Estimate estimate, Dataflow transition, long sinceMillis) {
+    public Countdown(Estimate estimate, Pacing pacing, Dataflow transition, long sinceMillis) {
         this.estimate = estimate;
+        isHeldBack = pacing.allowedRowsPerSecond().isPresent();
         this.sinceMillis = sinceMillis;
         for (Store store : transition.stores()) {
             if (store instanceof Store.Derived derived) {
@@ -31,14 +34,22 @@ public final class Countdown {
     }
 
     public void count(Map<Integer, Long> rowsScannedByFill, Map<Integer, Long> rowsWrittenByStore) {
-        steps += Steps.of(sum(rowsScannedByFill), sum(rowsWrittenByStore));
+        rowsScanned += sum(rowsScannedByFill);
+        rowsWritten += sum(rowsWrittenByStore);
     }
 
     /** The rest is expected to go at a mean of the estimated speed and that seen, which counts by the part done. */
     public long dueAtMillis(long nowMillis) {
-        double done = Math.min(MOST_DONE, steps / (1 + Steps.of(estimate.rowsRead(), estimate.rowsWritten())));
+        double done = Math.min(MOST_DONE, partDone());
         double whole = nowMillis - sinceMillis + (1 - done) * 1000 * estimate.seconds();
         return nowMillis + Math.round((1 - done) * whole);
+    }
+
+    /** A share of the cluster holds back the scans, which then take nearly all the time. A backfill's rows count as written only after them. */
+    private double partDone() {
+        return isHeldBack
+                ? rowsScanned / (1.0 + estimate.rowsRead())
+                : Steps.of(rowsScanned, rowsWritten) / (1 + Steps.of(estimate.rowsRead(), estimate.rowsWritten()));
     }
 
     private long sum(Map<Integer, Long> rows) {

@@ -3,9 +3,11 @@ package dev.shunt.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Estimate;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +18,7 @@ class CountdownTest {
             new Estimate(10, 60, ROWS, 0, 0, 0, Estimate.Upkeep.NONE, Estimate.Basis.NONE, List.of());
 
     private Countdown countdown;
+    private Dataflow transition;
     private int fill;
 
     @BeforeEach
@@ -23,7 +26,8 @@ class CountdownTest {
         try (var rig = new EstimateRig(TABLE)) {
             Plan plan = rig.plan(TABLE + "CREATE MATERIALIZED VIEW v AS SELECT kind, count(*) FROM events GROUP BY 1;");
             fill = plan.work().get("v").fills().getFirst();
-            countdown = new Countdown(TEN_SECONDS, plan.transition(), 0);
+            transition = plan.transition();
+            countdown = new Countdown(TEN_SECONDS, Pacing.FREE, transition, 0);
         }
     }
 
@@ -32,6 +36,17 @@ class CountdownTest {
         assertThat(countdown.dueAtMillis(0)).isEqualTo(10_000);
         countdown.count(Map.of(fill, ROWS / 2), Map.of());
         assertThat(countdown.dueAtMillis(5_000)).isEqualTo(10_000);
+    }
+
+    @Test
+    void theTimeLeftFallsWithScansThatAreHeldBackThoughNoRowIsWrittenYet() {
+        var writesAll = new Estimate(10, 60, ROWS, ROWS, 0, 0, Estimate.Upkeep.NONE, Estimate.Basis.NONE, List.of());
+        countdown = new Countdown(writesAll, new Pacing(Map.of(), Optional.of(ROWS / 10.0)), transition, 0);
+
+        for (long second = 1; second < 10; second++) {
+            countdown.count(Map.of(fill, ROWS / 10), Map.of());
+            assertThat(countdown.dueAtMillis(1_000 * second)).isBetween(9_990L, 10_010L);
+        }
     }
 
     @Test
