@@ -6,7 +6,7 @@ large value and the next leaves it out. Compaction removes the first. The source
 **Cause.** A value that is left out was taken from the row, whatever offsets had been passed over since that was written.
 
 **Fix.** The log does not say whose record was removed, nor how far compaction has got. So from a [hole](bug-kafka-compaction-tears-transactions.md) that compaction made, up to the
-partition's stable end at that time, a change that leaves out a value is unreadable. That stretch lands in one commit, so the position need not tell of it.
+partition's stable end at that time, a change that leaves out a value is unreadable, unless [a search](#a-reading-from-the-beginning) clears it. That stretch lands in one commit, so the position need not tell of it.
 
 **Test.** `KafkaGapsIT.aLargeValueIsNotTakenFromARowThatMissedAChangeToCompaction`.
 
@@ -22,26 +22,54 @@ rejects every change of the table that leaves out a value. A reset ends that onl
 
 `KafkaGapsIT` has each. They cost that memory, and the rejects.
 
-## What is left
-The rule is not applied while a topic is read from its beginning. Nearly every compacted topic has holes then, and all its recent changes that leave out a value would be
-refused. Those holes are harmless unless they were made after the row was read. Telling that needs the offset of each row's last record, or a search of the
-partition for its key. Neither was built. `KafkaGapsIT.norIsItInATopicsFirstReading` shows the case.
-
-Nor is it applied to records that have expired. After a reset, the old row supplies a value though a lost change may have set it. To refuse would reject the updates of every row
-that is older than its topic, at each reset. And one removed record has the changes of all rows rejected, as the log does not say whose it was. `KafkaGapsIT` shows both.
-
 ## Two bugs of those repairs
 Their tester found both.
 - **Each source kept its 16 MiB of scouted records for good,** so 24 sources killed a node of 1 GB. Records that have been read are now dropped, and the limit is 2 MiB. `ScoutedRecordsTest`.
 - **A reset of a `compact,delete` topic rejected good updates** once the inserts had expired, or stopped for good. If a topic has lost its beginning, the old row now supplies the value,
-  as it does for a topic that only expires. So the open bug with expired records covers such topics too. `KafkaGapsIT.aResetTakesALargeValueFromTheOldRowIfItsRecordHasExpired`.
+  as it does for a topic that only expires. So [the bug with expired records](#a-reset-over-lost-records) covered such topics too. `KafkaGapsIT.aResetTakesALargeValueFromTheOldRowIfItsRecordHasExpired`.
 
-## Topics that are written in transactions
-Open, and found by the same tester. The scout keeps no record of a Kafka transaction, as that may be aborted. So in Connect's exactly-once mode, compaction can still fall into the second by which the
-source follows its scout, and it stops. Keeping them until their marker would mend it; that was not tried. The check on holes stays, as without it a stale value is stored silently.
-`ScoutedRecordsTest.thoseOfACommittedTransactionAreKeptToo`.
+## Topics that are busy, or written in transactions
+**How it showed.** The same tester had a source that kept up stop, with no fault: in Connect's exactly-once mode, and at 3 MB a second.
 
-The same happened at 3 MB a second without transactions, as 2 MiB then hold less than the source's delay (`aSecondOfABusyTopicIsKept`). One limit for all sources of a node would mend that; it was not tried.
+**Cause.** The scout kept no record of a Kafka transaction, as that may be aborted, and 2 MiB hold less than a busy source's delay.
 
-**Why the check is not undone.** It causes these two stops and the needless rejects above, which builds before it do not have. But each needs a record that was compacted unread, and in just that case
-those builds may store a value that the origin never had together with the rest of its row, and call it fresh. A stop is the lesser harm.
+**Fix.** Such records are kept, and count once their marker commits them. Offsets that the scout knows as markers or aborted records are no hole. Beyond their 2 MiB, the sources of a node
+share a sixteenth of its heap, and each leaves as much free as it takes.
+
+**Tests.** `ScoutedRecordsTest`, `KafkaGapsIT.norIsItIfItWasWrittenInKafkasTransactions` and `norIsItIfMegabytesHaveComeSince`. The tester's two cases now land every row.
+
+**Cost.** That memory. A source whose delay holds more than its share, 15 MB with `--memory 1g`, can still miss a record.
+
+## A reading from the beginning
+**How it showed.** By reading. A row is read, two changes of it are compacted, and the second is read. The rule was not applied there, as nearly every compacted topic has holes, and all its recent changes would have been refused.
+A tester also had 600 good changes rejected for one removed record.
+
+**Fix.** Kafka compacts from the oldest segment on, and removes all earlier records of a key. So while one of those is still in the log, no later one has been removed. `KeySearch` fetches the partition
+again to see that, for 250,000 records at once, and the change is rejected only if there is none. The rule now holds in every reading. One that is resumed takes all that it has passed to have had holes.
+Each broker compacts its own log, so the run begins again if the leader has changed since the holes were found.
+
+**Tests.** `KafkaGapsIT.norIsItInATopicsFirstReading`, `aChangeThatCompactionHasNotReachedKeepsItsLargeValue` and `soItDoesInAFirstReadingAndAfterAReset`.
+
+**Cost.** Behind a hole, a change that leaves out a value costs a fetch of its partition, during which the source lands nothing. The rest of a first reading is then one commit.
+The search relies on the order in which Apache Kafka compacts.
+
+## A reset over lost records
+**How it showed.** A tester of the connectors let a change expire unread. The source stopped, and after the reset that it advises, the old row supplied the value.
+
+**Cause.** A reset forgot the position, so it could not tell lost records from those that had expired after they were read.
+
+**Fix.** The source's record keeps that position until it has a new one. If a partition now begins beyond it, or the topic is another of the same name, no old row supplies a value. Those that
+the reading does not write are marked stale, and stay so through further resets. A hole beyond that position counts as it would have without the reset.
+
+**Tests.** `KafkaGapsIT.norIsItAfterAResetOverRecordsThatHaveExpired`, and four more with a reset.
+
+**Cost.** After such a loss, changes that leave out a value are rejected for each row that is older than the topic, until the origin sends it whole. With 500 such rows, all are, until the next reset after that.
+The marks are written with every commit. `SourceRecord` and `StaleRows` each have a new field, which older releases skip; a reset that one of those makes keeps no position.
+
+## What is left
+**Compacted changes of other rows are rejected.** No reader can avoid that. Row 1 is read. Then comes a change that is removed, a whole row 2, and a change of row 1 that leaves out its value.
+The log that is left is the same whether the removed change was of row 2 or set that value. `KafkaGapsIT.aRowThatCompactionTookNothingFromKeepsItsLargeValue`.
+After 500 such rows all are taken to be stale, as the marks are written with every commit. A mark in the row itself would end that; it was not tried.
+
+**Rows for which the source had no position** supply values after a reset. Nothing says how old they are, and to refuse would reject the updates of every table that is loaded first and follows its topic from then on.
+`KafkaGapsIT.norIsItIfTheRowWasWrittenBeforeTheSourceHadAPosition`.

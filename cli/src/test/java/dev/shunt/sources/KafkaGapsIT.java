@@ -2,6 +2,7 @@ package dev.shunt.sources;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceSpec.Format;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +44,15 @@ class KafkaGapsIT {
             CREATE TABLE aged (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE young (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE scouted (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE enclosed (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE busy (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE spared (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE belated (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE bereft (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE thinned (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE resent (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE recreated (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE inherited (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE blocked (id INT PRIMARY KEY);
             CREATE TABLE marked (id INT PRIMARY KEY);
@@ -158,9 +169,6 @@ class KafkaGapsIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A large value that is compacted unread in the middle of a topic's first reading is missed",
-            withExceptions = AssertionError.class)
     void norIsItInATopicsFirstReading() throws Exception {
         createWhole("halted");
         change("halted", 1, "1", "old");
@@ -220,9 +228,6 @@ class KafkaGapsIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a reset, a large value is taken from a row that missed a change which has expired",
-            withExceptions = AssertionError.class)
     void norIsItAfterAResetOverRecordsThatHaveExpired() throws Exception {
         broker.createTopic("expired", 1);
         landFirstRowAndStop("expired");
@@ -238,7 +243,7 @@ class KafkaGapsIT {
     @Test
     @ExpectedToFail(
             value =
-                    "A record that is compacted unread has the changes of other rows rejected, if they leave out a value",
+                    "A record that is compacted unread has compacted changes of other rows rejected, if they leave out a value",
             withExceptions = AssertionError.class)
     void aRowThatCompactionTookNothingFromKeepsItsLargeValue() throws Exception {
         createWhole("suspected");
@@ -247,10 +252,136 @@ class KafkaGapsIT {
         change("suspected", 2, "2", "other");
         change("suspected", 1, "2", LEFT_OUT);
         change("suspected", 3, "1", "last");
-        compact("suspected", "2");
+        compact("suspected", "1", "2");
 
         follow("suspected", Format.DEBEZIUM);
         assertThat(firstRowOnceAllIsRead("suspected")).isEqualTo("1 2 old");
+    }
+
+    @Test
+    void norIsItAfterAResetOverATopicThatWasCreatedAgain() throws Exception {
+        broker.createTopic("recreated", 1);
+        landFirstRowAndStop("recreated");
+        change("recreated", 1, "2", "new");
+        broker.deleteTopic("recreated");
+        broker.createTopic("recreated", 1);
+        try (Producer<String, String> fresh = broker.producer(Map.of())) {
+            fresh.send(new ProducerRecord<>("recreated", "1", update(1, "3", LEFT_OUT)))
+                    .get();
+            fresh.send(new ProducerRecord<>("recreated", "3", update(3, "1", "last")))
+                    .get();
+        }
+
+        follow("recreated", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "created again");
+        rig.admin.resetSource("source");
+        assertThat(firstRowOnceAllIsRead("recreated")).isEqualTo("1 1 old");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Rows for which a source has no position supply large values, though they may have missed a change",
+            withExceptions = AssertionError.class)
+    void norIsItIfTheRowWasWrittenBeforeTheSourceHadAPosition() throws Exception {
+        broker.createTopic("inherited", 1);
+        rig.query("INSERT INTO inherited VALUES (1, 1, 'old') RETURNING id");
+        replaceLargeValueAndLeaveItOut("inherited");
+        broker.deleteRecordsBefore("inherited", 1);
+
+        follow("inherited", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "already holds rows");
+        rig.admin.resetSource("source");
+        assertThat(firstRowOnceAllIsRead("inherited")).isEqualTo("1 1 old");
+    }
+
+    @Test
+    void aChangeThatCompactionHasNotReachedKeepsItsLargeValue() throws Exception {
+        createWhole("spared");
+        landFirstRowAndStop("spared");
+        compactAnotherRowAndThenLeaveOutTheValue("spared");
+
+        follow("spared", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("spared")).isEqualTo("1 3 old");
+    }
+
+    @Test
+    void soItDoesInAFirstReadingAndAfterAReset() throws Exception {
+        createWhole("belated");
+        change("belated", 1, "1", "old");
+        compactAnotherRowAndThenLeaveOutTheValue("belated");
+
+        follow("belated", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("belated")).isEqualTo("1 3 old");
+        rig.declare(Map.of());
+        rig.query("DELETE FROM belated RETURNING id");
+        follow("belated", Format.DEBEZIUM);
+        rig.admin.resetSource("source");
+        assertThat(firstRowOnceAllIsRead("belated")).isEqualTo("1 3 old");
+    }
+
+    @Test
+    void aRowThatMayHaveMissedAnExpiredChangeGivesNoValueUntilItIsSentWhole() throws Exception {
+        broker.createTopic("bereft", 1);
+        landFirstRowAndStop("bereft");
+        change("bereft", 1, "2", "new");
+        change("bereft", 2, "1", "other");
+        broker.deleteRecordsBefore("bereft", 2);
+        follow("bereft", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "no longer has the offsets");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 1 other");
+
+        change("bereft", 1, "3", LEFT_OUT);
+        change("bereft", 2, "2", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 2 other");
+        rig.awaitRows(
+                "SELECT count(*) FROM rejects WHERE place LIKE 'bereft%' AND reason LIKE '%deleted unread%'", "1");
+
+        broker.deleteRecordsBefore("bereft", 3);
+        rig.admin.resetSource("source");
+        change("bereft", 2, "3", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 3 other");
+
+        change("bereft", 1, "4", "new");
+        change("bereft", 1, "5", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 5 new", "2 3 other");
+    }
+
+    @Test
+    void moreSuchRowsThanAreRememberedAreMendedBySendingThemAgainAndAReset() throws Exception {
+        broker.createTopic("resent", 1);
+        changeManyRows("resent", "1", "old");
+        follow("resent", Format.DEBEZIUM);
+        rig.awaitRows("SELECT count(*) FROM resent", "600");
+        rig.declare(Map.of());
+        change("resent", 600, "2", "new");
+        broker.deleteRecordsBefore("resent", 601);
+        follow("resent", Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "no longer has the offsets");
+        rig.admin.resetSource("source");
+        changeManyRows("resent", "3", LEFT_OUT);
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'resent%'", "600");
+
+        changeManyRows("resent", "4", "new");
+        rig.admin.resetSource("source");
+        change("resent", 600, "5", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM resent WHERE v <> 4", "600 5 new");
+    }
+
+    @Test
+    void aResetTakesNoValueFromARowThatMissedAChangeToCompactionThoughOthersHaveExpired() throws Exception {
+        broker.createTopic("thinned", 1, Map.of("cleanup.policy", "compact,delete"));
+        landFirstRowAndStop("thinned");
+        replaceLargeValueAndLeaveItOut("thinned");
+        broker.deleteRecordsBefore("thinned", 1);
+        broker.configure("thinned", Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        awaitOneRecordEach("thinned", "1");
+
+        // A source that has no table of rejects commits nothing here.
+        rig.declare(Map.of("source", SourceRig.topic(broker, "thinned", Format.DEBEZIUM, Optional.empty())));
+        rig.admin.resetSource("source");
+        follow("thinned", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("thinned")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -270,6 +401,41 @@ class KafkaGapsIT {
 
         send("yard.transaction", null, "{\"status\":\"END\",\"id\":\"7:600\"}");
         rig.awaitRows("TABLE scouted", "1 2 large");
+    }
+
+    @Test
+    void norIsItIfItWasWrittenInKafkasTransactions() throws Exception {
+        createWhole("enclosed");
+        broker.createTopic("dock.transaction", 1);
+        try (Producer<String, String> once = broker.producer(Map.of("transactional.id", "enclosing"))) {
+            once.initTransactions();
+            for (String body : List.of("large", "aborted", LEFT_OUT)) {
+                once.beginTransaction();
+                once.send(unfinishedChange("enclosed", "dock", body, "")).get();
+                if (body.equals("aborted")) {
+                    once.abortTransaction();
+                } else {
+                    once.commitTransaction();
+                }
+            }
+        }
+        compactWhileItWaits("enclosed", "dock");
+        rig.awaitRows("TABLE enclosed", "1 2 large");
+        assertThat(rig.query("SELECT * FROM rejects WHERE place LIKE 'enclosed%'"))
+                .isEmpty();
+    }
+
+    @Test
+    void norIsItIfMegabytesHaveComeSince() throws Exception {
+        createWhole("busy");
+        broker.createTopic("quay.transaction", 1);
+        producer.send(unfinishedChange("busy", "quay", "large", "")).get();
+        for (int i = 0; i < 30; i++) {
+            producer.send(unfinishedChange("busy", "quay", LEFT_OUT, "x".repeat(100_000)))
+                    .get();
+        }
+        compactWhileItWaits("busy", "quay");
+        rig.awaitRows("TABLE busy", "1 2 large");
     }
 
     @Test
@@ -376,11 +542,38 @@ class KafkaGapsIT {
         awaitOneRecordEach(topic, keys);
     }
 
+    /** The broker has taken these settings in once it refuses a large record. */
+    private static void stopCompacting(String topic) throws Exception {
+        broker.configure(topic, Map.of("min.compaction.lag.ms", "86400000", "max.message.bytes", "2000"));
+        var large = new ProducerRecord<String, String>(topic, "0", null);
+        large.headers().add("padding", new byte[4000]);
+        try (Producer<String, String> probe = broker.producer(Map.of("enable.idempotence", false))) {
+            eventually(() -> assertThatThrownBy(() -> probe.send(large).get())
+                    .hasCauseInstanceOf(RecordTooLargeException.class));
+        }
+    }
+
     private static void awaitOneRecordEach(String topic, String... keys) {
         eventually(() -> {
             var _ = producer.send(new ProducerRecord<>(topic, "0", null));
             assertThat(broker.keys(topic)).containsOnlyOnce(keys);
         });
+    }
+
+    /** It is of a transaction whose end is long overdue. */
+    private static ProducerRecord<String, String> unfinishedChange(
+            String topic, String server, String body, String padding) {
+        long anHourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+        return new ProducerRecord<>(
+                topic, 0, anHourAgo, "1", """
+                {"op":"u","source":{"name":"%s","txId":7},"transaction":{},"after":{"id":1,"v":%d,"body":"%s","x":"%s"}}""".formatted(server, body.equals(LEFT_OUT) ? 2 : 1, body, padding));
+    }
+
+    private static void compactWhileItWaits(String topic, String server) throws Exception {
+        follow(topic, Format.DEBEZIUM);
+        rig.await("source", State.STOPPED, "lacks its end");
+        compact(topic, "1");
+        send(server + ".transaction", null, "{\"status\":\"END\",\"id\":\"7:600\"}");
     }
 
     private static void landFirstRowAndStop(String topic) throws Exception {
@@ -389,6 +582,17 @@ class KafkaGapsIT {
         rig.awaitRows("TABLE " + topic, "1 1 old");
         rig.await("source", State.STREAMING, "");
         rig.declare(Map.of());
+    }
+
+    private static void compactAnotherRowAndThenLeaveOutTheValue(String topic) throws Exception {
+        change(topic, 2, "1", "replaced");
+        change(topic, 2, "2", "other");
+        compact(topic, "2");
+        stopCompacting(topic);
+        for (String v : List.of("2", "3")) {
+            change(topic, 1, v, LEFT_OUT);
+        }
+        change(topic, 3, "1", "last");
     }
 
     private static void replaceLargeValueAndLeaveItOut(String topic) throws Exception {
@@ -421,8 +625,19 @@ class KafkaGapsIT {
     }
 
     private static void change(String topic, int id, String v, String body) throws Exception {
-        send(topic, "" + id, """
-                {"op":"u","after":{"id":%d,"v":%s,"body":"%s","w":5}}""".formatted(id, v, body));
+        send(topic, "" + id, update(id, v, body));
+    }
+
+    private static void changeManyRows(String topic, String v, String body) throws Exception {
+        for (int id = 1; id < 600; id++) {
+            var _ = producer.send(new ProducerRecord<>(topic, "" + id, update(id, v, body)));
+        }
+        change(topic, 600, v, body);
+    }
+
+    private static String update(int id, String v, String body) {
+        return """
+                {"op":"u","after":{"id":%d,"v":%s,"body":"%s","w":5}}""".formatted(id, v, body);
     }
 
     private static void send(String topic, String key, String value) throws Exception {

@@ -1,11 +1,14 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Unreadable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -17,6 +20,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  */
 final class Holes {
     private final BatchFetcher fetcher;
+    private final TopicAdmin admin;
     private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds;
     /** By partition, the first that has not been looked into. */
     private final Map<TopicPartition, Long> first = new HashMap<>();
@@ -24,6 +28,10 @@ final class Holes {
     private final Map<TopicPartition, Long> end = new HashMap<>();
     /** By partition, the offset below which the later records lie. */
     private final Map<TopicPartition, Long> owed = new HashMap<>();
+    /** For those partitions, the broker in whose log the holes were found. Each compacts its own. */
+    private final Map<TopicPartition, Integer> leaders = new HashMap<>();
+
+    private final Map<TopicPartition, KeySearch> searches = new HashMap<>();
 
     private final Set<TopicPartition> lookedAt = new HashSet<>();
     /** Those in which compaction has taken nothing from the rest of the last poll. */
@@ -32,8 +40,9 @@ final class Holes {
     private Map<TopicPartition, OffsetAndMetadata> polled = Map.of();
 
     /** Compaction heeds no record beyond the {@code stableEnds}, where the first open transactions begin. */
-    Holes(BatchFetcher fetcher, Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds) {
+    Holes(BatchFetcher fetcher, TopicAdmin admin, Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds) {
         this.fetcher = fetcher;
+        this.admin = admin;
         this.stableEnds = stableEnds;
     }
 
@@ -45,26 +54,40 @@ final class Holes {
     }
 
     void add(TopicPartition partition, long from, long to) {
+        searches.computeIfPresent(partition, (_, search) -> search.accountsFor(from, to) ? search : null);
         if (!lookedAt.contains(partition)) {
             first.merge(partition, from, Math::min);
             end.merge(partition, to, Math::max);
         }
     }
 
-    /** Forgets those that have not been looked into. */
-    void clear() {
-        first.clear();
-        end.clear();
-    }
-
-    /** Whether this record, of the last poll, may have replaced one that was never read. */
-    boolean mayHaveReplacedOne(TopicPartition partition, long offset) {
+    /** Makes this record, of the last poll, unreadable if it may have replaced one that was never read. */
+    void requireNoneReplacedBy(ConsumerRecord<byte[], byte[]> record) {
+        var partition = new TopicPartition(record.topic(), record.partition());
         if (first.containsKey(partition) && polled.containsKey(partition)) {
             end.merge(partition, polled.get(partition).offset(), Math::max);
             lookedAt.add(partition);
         }
         look();
-        return offset < owed.getOrDefault(partition, 0L);
+        if (record.offset() < owed.getOrDefault(partition, 0L)
+                && !searchFor(partition, record.offset()).foundOneBefore(record.key(), record.offset())) {
+            throw new Unreadable(
+                    "it leaves a large value unchanged, but a change that was compacted unread may have set it");
+        }
+    }
+
+    private KeySearch searchFor(TopicPartition partition, long offset) {
+        if (!searches.containsKey(partition) || !searches.get(partition).covers(offset)) {
+            try {
+                searches.put(partition, new KeySearch(fetcher, admin, partition, offset, owed.get(partition)));
+            } catch (OffsetOutOfRangeException _) {
+                throw Halt.retrying("Kafka deleted records of %s while it was searched".formatted(partition));
+            }
+            if (admin.leaderOf(partition) != leaders.get(partition)) {
+                throw Halt.retrying("%s has a new leader, which may have compacted less".formatted(partition));
+            }
+        }
+        return searches.get(partition);
     }
 
     /** Whether compaction has made this hole, or a later one of the last poll. */
@@ -83,14 +106,18 @@ final class Holes {
         Set<TopicPartition> compacted = compacted(first, end);
         if (!compacted.isEmpty()) {
             owed.putAll(stableEnds.apply(compacted));
+            compacted.forEach(partition -> leaders.computeIfAbsent(partition, admin::leaderOf));
         }
-        clear();
+        first.clear();
+        end.clear();
     }
 
     /** Also closes those that it can. {@code next} gives the first offset of a partition that has not been read. */
     void settle(ToLongFunction<TopicPartition> next) {
         look();
         owed.entrySet().removeIf(debt -> next.applyAsLong(debt.getKey()) >= debt.getValue());
+        leaders.keySet().retainAll(owed.keySet());
+        searches.keySet().retainAll(owed.keySet());
     }
 
     /** Whether, when they were last looked into, a record that had replaced one may have been unread. */

@@ -1,5 +1,6 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Halt;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -39,6 +41,9 @@ public final class KafkaReader {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration TICK = Duration.ofSeconds(1);
+    /** What all sources in this process may still keep as {@link ScoutedRecords}. */
+    private static final AtomicLong FREE_BYTES =
+            new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
 
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
@@ -46,7 +51,7 @@ public final class KafkaReader {
     private final BatchFetcher fetcher;
     private final TransactionWatch watch;
     private final Holes holes;
-    private final ScoutedRecords scouted = new ScoutedRecords();
+    private final ScoutedRecords scouted;
     private final Optional<DatabaseTransactions> debezium;
     private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
@@ -60,7 +65,9 @@ public final class KafkaReader {
             Consumer<byte[], byte[]> consumer,
             TopicAdmin admin,
             BatchFetcher fetcher,
+            ScoutedRecords scouted,
             Sink sink) {
+        this.scouted = scouted;
         this.admin = admin;
         this.consumer = consumer;
         this.sink = sink;
@@ -68,7 +75,7 @@ public final class KafkaReader {
         debezium = Optional.of(new DatabaseTransactions(spec.filtered().orElse(false)))
                 .filter(_ -> spec.format() == SourceSpec.Format.DEBEZIUM);
         watch = new TransactionWatch(fetcher, debezium);
-        holes = new Holes(fetcher, partitions -> consumer.endOffsets(partitions, PATIENCE));
+        holes = new Holes(fetcher, admin, partitions -> consumer.endOffsets(partitions, PATIENCE));
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -80,8 +87,9 @@ public final class KafkaReader {
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
         try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()));
-                BatchFetcher fetcher = Consumers.openFetcher(spec, sink.name(), admin)) {
-            new KafkaReader(spec, consumer, admin, fetcher, sink).follow();
+                BatchFetcher fetcher = Consumers.openFetcher(spec, sink.name(), admin);
+                var scouted = new ScoutedRecords(FREE_BYTES)) {
+            new KafkaReader(spec, consumer, admin, fetcher, scouted, sink).follow();
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -143,7 +151,15 @@ public final class KafkaReader {
         Optional<Replay> replay = Optional.empty();
         if (sink.record().wasReset() || !added.isEmpty()) {
             replaying = true;
-            replay = Optional.of(new Replay(target, start, added, cleanup, hasLostItsBeginning(topic)));
+            Optional<Offsets.Topic> beforeReset = sink.record()
+                    .positionBeforeReset()
+                    .flatMap(json -> Json.read(json, Offsets.class).named(topic));
+            replay = Optional.of(
+                    new Replay(target, start, beforeReset, added, cleanup, hasLostItsBeginning(topic), holes));
+            if (sink.record().wasReset()) {
+                // Those that stay so are marked again at the end.
+                sink.forgetStaleRows(target);
+            }
             start = Offsets.Topic.unread(topic, start.id());
             sink.report(State.COPYING, "reading " + topic + " again", Optional.empty());
             // Any other topic may have lost the records of rows that are still wanted.
@@ -155,7 +171,7 @@ public final class KafkaReader {
                         .formatted(target.name(), topic));
             }
         }
-        if (debezium.isPresent() && cleanup.compacts()) {
+        if (cleanup.compacts()) {
             scouted.keepThoseOf(topic);
         }
         return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start, replay, holes, scouted);
@@ -167,6 +183,8 @@ public final class KafkaReader {
     }
 
     private void follow() {
+        requireSameTopics();
+        topics.values().forEach(topic -> topic.recallHoles(admin::beginningOf, sink));
         if (topics.values().stream().anyMatch(TopicProgress::hasGaps)) {
             startScout();
         }
@@ -220,7 +238,7 @@ public final class KafkaReader {
                 : State.COPYING;
     }
 
-    /** The next run looks for holes only in a topic that it knows to have been read to its end. */
+    /** The next run must look for holes in all of a topic that it does not know to have been read to its end. */
     private boolean isFirstEndUncommitted() {
         return topics.values().stream()
                 .anyMatch(topic -> topic.wasReadToItsEnd(sink)
@@ -238,12 +256,12 @@ public final class KafkaReader {
             poll();
         }
         requireSameTopics();
+        topics.values().forEach(topic -> topic.finishReplay(sink));
         sink.endTransaction();
         Offsets offsets = offsets();
         sink.commit(offsets);
         committed = offsets;
         replaying = false;
-        topics.values().forEach(TopicProgress::finishReplay);
     }
 
     private boolean hasOpenHoles() {
@@ -423,7 +441,6 @@ public final class KafkaReader {
             requireSameTopics();
             sink.commit(offsets);
             committed = offsets;
-            holes.clear();
         }
     }
 

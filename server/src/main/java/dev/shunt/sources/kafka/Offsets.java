@@ -44,6 +44,13 @@ record Offsets(Map<Integer, Topic> tables) {
         }
     }
 
+    /** Whichever table it was read into. */
+    Optional<Topic> named(String topic) {
+        return tables.values().stream()
+                .filter(found -> found.name.equals(topic))
+                .findFirst();
+    }
+
     Optional<Topic> of(Target table, String topic) {
         return Optional.ofNullable(tables.get(table.id())).filter(found -> found.name.equals(topic));
     }

@@ -3,8 +3,10 @@ package dev.shunt.sources.kafka;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -15,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class Replay {
     private final Target target;
     private final Offsets.Topic before;
+    private final Optional<Offsets.Topic> beforeReset;
     private final List<String> added;
     private final boolean compacted;
     /** Whether each old row was deleted before the first record. */
@@ -22,26 +25,49 @@ final class Replay {
     /** Whether retention has removed records, so that the old rows are all there is of their values. */
     private final boolean hasExpired;
 
+    private final Holes holes;
+    /** The partitions with a hole that the old rows had not got past before a reset. */
+    private final Set<Integer> withNewHoles = new HashSet<>();
+    /** Whether records may be gone that the old rows never had, as they have expired, or their topic was deleted. */
+    private boolean hasLostRecords;
+
     /**
      * @param before how far the old rows had got, which is nowhere after a reset
+     * @param beforeReset how far they had got before a reset, if that is known
      * @param added the columns that the old rows were never given
      */
     Replay(
             Target target,
             Offsets.Topic before,
+            Optional<Offsets.Topic> beforeReset,
             List<String> added,
             TopicAdmin.Cleanup cleanup,
-            boolean hasLostItsBeginning) {
+            boolean hasLostItsBeginning,
+            Holes holes) {
+        this.beforeReset = beforeReset;
+        this.holes = holes;
         this.target = target;
         this.before = before;
         this.added = added;
         compacted = cleanup.compacts();
         isEmptied = cleanup.keepsEveryKey();
         hasExpired = hasLostItsBeginning && !isEmptied;
+        hasLostRecords =
+                beforeReset.filter(old -> !old.id().equals(before.id())).isPresent();
+    }
+
+    void beginAt(int partition, long offset) {
+        hasLostRecords |= isBeyondOldRows(partition, offset);
+    }
+
+    void noteHole(int partition, long end) {
+        if (isBeyondOldRows(partition, end)) {
+            withNewHoles.add(partition);
+        }
     }
 
     /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
-    Optional<Object[]> rowBefore(ConsumerRecord<?, ?> record, Effect.Upsert upsert, Sink sink) {
+    Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Sink sink) {
         Object[] row = upsert.row();
         Optional<String> lacking = upsert.unchanged().stream()
                 .map(target.columnNames()::get)
@@ -63,7 +89,42 @@ final class Replay {
             throw new Unreadable(
                     "it leaves a large value unchanged, but compaction has removed the change that set it");
         }
-        return Optional.of(sink.current(target, row));
+        boolean isOld = !sink.hasWritten(target, row);
+        if (isOld && mayHaveMissedOne(row, sink)) {
+            throw Unreadable.afterLostRecords();
+        }
+        Object[] current = sink.current(target, row);
+        if (!isOld || withNewHoles.contains(record.partition())) {
+            holes.requireNoneReplacedBy(record);
+        }
+        return Optional.of(current);
+    }
+
+    /** Later changes may not take a value from the old rows either, until the origin has sent those whole. */
+    void finish(Sink sink) {
+        if (followsALoss(sink)) {
+            sink.noteLostRecords(target, row -> mayHaveMissedOne(row, sink));
+        }
+    }
+
+    /** Whether {@link #finish} sees to this row. Marks made sooner could fill up before the rows come again. */
+    boolean marksAtItsEnd(Supplier<Object[]> keyRow, Sink sink) {
+        try {
+            return mayHaveMissedOne(keyRow.get(), sink) && !sink.hasChangedMoreThan(target, keyRow.get(), 0);
+        } catch (Unreadable _) {
+            return false;
+        }
+    }
+
+    private boolean followsALoss(Sink sink) {
+        return !isEmptied
+                && !target.hasRowId()
+                && sink.record().wasReset()
+                && (hasLostRecords || sink.hadLostRecords(target));
+    }
+
+    private boolean mayHaveMissedOne(Object[] oldRow, Sink sink) {
+        return followsALoss(sink) && (hasLostRecords || sink.wasStale(target, oldRow));
     }
 
     /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further or deleted it. */
@@ -77,6 +138,12 @@ final class Replay {
         } catch (Unreadable _) {
             // No row has a key that is unreadable.
         }
+    }
+
+    private boolean isBeyondOldRows(int partition, long offset) {
+        return beforeReset
+                .filter(old -> offset > old.next().getOrDefault(partition, 0L))
+                .isPresent();
     }
 
     private boolean hadLanded(ConsumerRecord<?, ?> record) {

@@ -168,6 +168,7 @@ final class Scout {
         }
         batch.ensureValid();
         next.put(partition, batch.nextOffset());
+        scouted.add(partition, batch, from);
         if (batch.isControlBatch()) {
             producers.addMarker(partition, batch.producerId(), batch.producerEpoch(), from);
             return;
@@ -175,7 +176,6 @@ final class Scout {
             producers.addRecords(partition, batch.producerId(), batch.producerEpoch(), from, batch.nextOffset());
         }
         database.ifPresent(transactions -> transactions.add(partition, batch, from));
-        scouted.add(partition, batch, from);
     }
 
     private Map<TopicPartition, OffsetSet> cut(

@@ -2,98 +2,185 @@ package dev.shunt.sources.kafka;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * The newest records that a {@link Scout} has read of Debezium's compacted topics. The consumer comes to them a second or more
- * later, and compaction may have removed some by then.
+ * What a {@link Scout} has found at the newest offsets of compacted topics. The consumer comes to them a second or more later,
+ * and compaction may have removed some by then.
  */
-final class ScoutedRecords {
-    /** For each source, of which one node may run dozens. */
-    private static final long MOST_BYTES = 2 << 20;
+final class ScoutedRecords implements AutoCloseable {
+    /** Each source may keep this much, whatever the others do. */
+    private static final long OWN_BYTES = 2 << 20;
 
-    private static final int BYTES_BESIDE_EACH = 256;
+    private static final int BYTES_BESIDE_EACH = 320;
 
-    private final Map<String, Map<Integer, NavigableMap<Long, ConsumerRecord<byte[], byte[]>>>> topics =
-            new HashMap<>();
-    private final SequencedSet<ConsumerRecord<byte[], byte[]>> byAge = new LinkedHashSet<>();
-    private long bytes;
+    /** What is at one offset. It has no record if it is a marker, or was aborted. */
+    private static final class Entry {
+        private final Log log;
+        private final long offset;
+        private Optional<ConsumerRecord<byte[], byte[]>> record = Optional.empty();
+        /** The producer, until the marker of its transaction has been read. */
+        private long awaited = RecordBatch.NO_PRODUCER_ID;
 
-    void keepThoseOf(String topic) {
-        topics.put(topic, new HashMap<>());
+        Entry(Log log, long offset) {
+            this.log = log;
+            this.offset = offset;
+        }
+
+        long bytes() {
+            return BYTES_BESIDE_EACH
+                    + record.map(kept -> lengthOf(kept.key()) + lengthOf(kept.value()))
+                            .orElse(0L);
+        }
     }
 
-    /** Takes in the records of a batch from this offset on, unless they may be of a transaction that Kafka aborts. */
+    /** One partition. */
+    private static final class Log {
+        private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+        /** By producer, where its open transaction begins. */
+        private final Map<Long, Long> open = new HashMap<>();
+
+        private long next;
+    }
+
+    private final AtomicLong freeBytes;
+    private final Set<String> topics = new HashSet<>();
+    private final Map<TopicPartition, Log> logs = new HashMap<>();
+    private final SequencedSet<Entry> byAge = new LinkedHashSet<>();
+    private long bytes;
+
+    /** All sources of a node share the {@code freeBytes}. One that is far behind leaves as many as it takes. */
+    ScoutedRecords(AtomicLong freeBytes) {
+        this.freeBytes = freeBytes;
+    }
+
+    void keepThoseOf(String topic) {
+        topics.add(topic);
+    }
+
+    /** Takes in a batch from this offset on. */
     void add(TopicPartition partition, RecordBatch batch, long from) {
-        if (batch.isTransactional() || !topics.containsKey(partition.topic())) {
+        if (!topics.contains(partition.topic())) {
             return;
         }
+        Log log = logs.computeIfAbsent(partition, _ -> new Log());
+        if (batch.baseOffset() > log.next || Integer.valueOf(0).equals(batch.countOrNull())) {
+            // Compaction may have removed a marker, and the next is then of another transaction.
+            log.open.clear();
+        }
+        log.next = batch.nextOffset();
         for (Record record : batch) {
             if (record.offset() >= from) {
-                add(new ConsumerRecord<>(
-                        partition.topic(),
-                        partition.partition(),
-                        record.offset(),
-                        record.timestamp(),
-                        batch.timestampType(),
-                        record.keySize(),
-                        record.valueSize(),
-                        Utils.toNullableArray(record.key()),
-                        Utils.toNullableArray(record.value()),
-                        new RecordHeaders(),
-                        Optional.empty()));
+                add(entryOf(log, partition, batch, record));
             }
         }
     }
 
-    /** From the first offset, and below the second. */
-    Collection<ConsumerRecord<byte[], byte[]>> between(String topic, int partition, long from, long to) {
-        return from < to && topics.containsKey(topic)
-                ? of(topic, partition).subMap(from, to).values()
-                : List.of();
+    /** The committed records from the first offset, and below the second. */
+    List<ConsumerRecord<byte[], byte[]>> between(TopicPartition partition, long from, long to) {
+        return entries(partition, from, to).stream()
+                .filter(entry -> entry.awaited == RecordBatch.NO_PRODUCER_ID)
+                .flatMap(entry -> entry.record.stream())
+                .toList();
+    }
+
+    /** Whether these offsets are known to have held only markers and aborted records. */
+    boolean areBlank(TopicPartition partition, long from, long to) {
+        Collection<Entry> known = entries(partition, from, to);
+        return known.size() == to - from && known.stream().allMatch(entry -> entry.record.isEmpty());
     }
 
     /** For records that the consumer has passed. */
     void dropBelow(TopicPartition partition, long offset) {
-        List.copyOf(between(partition.topic(), partition.partition(), 0, offset))
-                .forEach(this::drop);
+        List.copyOf(entries(partition, 0, offset)).forEach(this::drop);
     }
 
-    private void add(ConsumerRecord<byte[], byte[]> record) {
-        Optional.ofNullable(of(record.topic(), record.partition()).get(record.offset()))
-                .ifPresent(this::drop);
-        of(record.topic(), record.partition()).put(record.offset(), record);
-        byAge.add(record);
-        bytes += sizeOf(record);
-        while (bytes > MOST_BYTES) {
+    @Override
+    public void close() {
+        List.copyOf(byAge).forEach(this::drop);
+    }
+
+    private Entry entryOf(Log log, TopicPartition partition, RecordBatch batch, Record record) {
+        var entry = new Entry(log, record.offset());
+        if (batch.isControlBatch()) {
+            end(log, batch.producerId(), ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT);
+            return entry;
+        }
+        if (batch.isTransactional()) {
+            entry.awaited = batch.producerId();
+            log.open.putIfAbsent(batch.producerId(), record.offset());
+        }
+        entry.record = Optional.of(new ConsumerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                record.offset(),
+                record.timestamp(),
+                batch.timestampType(),
+                record.keySize(),
+                record.valueSize(),
+                Utils.toNullableArray(record.key()),
+                Utils.toNullableArray(record.value()),
+                new RecordHeaders(),
+                Optional.empty()));
+        return entry;
+    }
+
+    private void end(Log log, long producer, boolean commits) {
+        Long first = log.open.remove(producer);
+        if (first == null) {
+            return;
+        }
+        for (Entry entry : log.entries.tailMap(first).values()) {
+            if (entry.awaited == producer) {
+                long before = entry.bytes();
+                entry.awaited = RecordBatch.NO_PRODUCER_ID;
+                entry.record = entry.record.filter(_ -> commits);
+                count(entry.bytes() - before);
+            }
+        }
+    }
+
+    private void add(Entry entry) {
+        Optional.ofNullable(entry.log.entries.get(entry.offset)).ifPresent(this::drop);
+        entry.log.entries.put(entry.offset, entry);
+        byAge.add(entry);
+        count(entry.bytes());
+        while (bytes > Math.max(OWN_BYTES, freeBytes.get())) {
             drop(byAge.getFirst());
         }
     }
 
-    private void drop(ConsumerRecord<byte[], byte[]> record) {
-        of(record.topic(), record.partition()).remove(record.offset());
-        byAge.remove(record);
-        bytes -= sizeOf(record);
+    private void drop(Entry entry) {
+        entry.log.entries.remove(entry.offset);
+        byAge.remove(entry);
+        count(-entry.bytes());
     }
 
-    private NavigableMap<Long, ConsumerRecord<byte[], byte[]>> of(String topic, int partition) {
-        return topics.get(topic).computeIfAbsent(partition, _ -> new TreeMap<>());
+    private void count(long more) {
+        bytes += more;
+        freeBytes.addAndGet(-more);
     }
 
-    private static long sizeOf(ConsumerRecord<byte[], byte[]> record) {
-        return lengthOf(record.key()) + lengthOf(record.value()) + BYTES_BESIDE_EACH;
+    private Collection<Entry> entries(TopicPartition partition, long from, long to) {
+        return from < to && logs.containsKey(partition)
+                ? logs.get(partition).entries.subMap(from, to).values()
+                : List.of();
     }
 
     private static long lengthOf(byte[] field) {

@@ -64,6 +64,15 @@ final class TopicAdmin implements AutoCloseable {
         return describe(topic).partitions().size();
     }
 
+    /** The broker's id, or -1 while there is none. */
+    int leaderOf(TopicPartition partition) {
+        return describe(partition.topic()).partitions().stream()
+                .filter(known -> known.partition() == partition.partition() && known.leader() != null)
+                .mapToInt(known -> known.leader().id())
+                .findFirst()
+                .orElse(-1);
+    }
+
     private TopicDescription describe(String topic) {
         return describeAll(Set.of(topic)).get(topic);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -73,7 +74,18 @@ final class TopicProgress {
                 lastSentMillis.isEmpty() ? Optional.empty() : Optional.of(new TreeMap<>(lastSentMillis)));
     }
 
-    void finishReplay() {
+    /** A first reading is committed in parts, and its position does not tell whether those had holes. */
+    void recallHoles(ToLongFunction<TopicPartition> beginning, Sink sink) {
+        if (cleanup.compacts() && !wasReadToItsEnd(sink)) {
+            next.forEach((partition, offset) -> {
+                var place = new TopicPartition(start.name(), partition);
+                holes.add(place, beginning.applyAsLong(place), offset);
+            });
+        }
+    }
+
+    void finishReplay(Sink sink) {
+        replay.ifPresent(again -> again.finish(sink));
         replay = Optional.empty();
     }
 
@@ -86,6 +98,7 @@ final class TopicProgress {
     }
 
     void beginAt(int partition, long offset) {
+        replay.ifPresent(again -> again.beginAt(partition, offset));
         lastSentMillis.put(partition, start.begunAtMillis());
         next.put(partition, offset);
     }
@@ -154,8 +167,11 @@ final class TopicProgress {
             apply(record, effect, sink);
             return Optional.empty();
         } catch (Unreadable why) {
-            replay.ifPresent(again -> again.keepRowOf(record, () -> keyOfRejected(record), sink));
-            sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
+            if (replay.filter(again -> again.marksAtItsEnd(() -> keyOfRejected(record), sink))
+                    .isEmpty()) {
+                replay.ifPresent(again -> again.keepRowOf(record, () -> keyOfRejected(record), sink));
+                sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
+            }
             return Optional.of(why);
         }
     }
@@ -184,11 +200,11 @@ final class TopicProgress {
      */
     void skipTo(int partition, long reached, Optional<Integer> leaderEpoch, Sink sink) {
         long offset = Math.min(reached, endOf(partition));
-        scouted.between(start.name(), partition, next.get(partition), offset).forEach(removed -> take(removed, sink));
+        var place = new TopicPartition(start.name(), partition);
+        scouted.between(place, next.get(partition), offset).forEach(removed -> take(removed, sink));
         long from = next.get(partition);
-        if (offset > from && cleanup.tombstoneLife().isPresent()) {
+        if (offset > from && cleanup.compacts() && !scouted.areBlank(place, from, offset)) {
             long behindMillis = System.currentTimeMillis() - Math.max(start.begunAtMillis(), sink.currentAtMillis());
-            var place = new TopicPartition(start.name(), partition);
             if (behindMillis > cleanup.tombstoneLife().get().toMillis() && holes.isCompactedFrom(place, from, offset)) {
                 throw Halt.stopped(("topic %s, partition %d has nothing at offsets %d to %d, and the source is further"
                                 + " behind than delete.retention.ms, so compaction may have removed deletions;"
@@ -196,6 +212,7 @@ final class TopicProgress {
                         .formatted(start.name(), partition, from, offset - 1));
             }
             holes.add(place, from, offset);
+            replay.ifPresent(again -> again.noteHole(partition, offset));
         }
         next.put(partition, offset);
         // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were
@@ -207,13 +224,9 @@ final class TopicProgress {
         if (replay.isPresent()) {
             return replay.get().rowBefore(record, upsert, sink);
         }
-        // In a first reading, a record that has replaced another finds no row.
-        if (wasReadToItsEnd(sink)
-                && holes.mayHaveReplacedOne(new TopicPartition(record.topic(), record.partition()), record.offset())) {
-            throw new Unreadable(
-                    "it leaves a large value unchanged, but a change that was compacted unread may have set it");
-        }
-        return Optional.of(sink.current(target, upsert.row()));
+        Object[] row = sink.current(target, upsert.row());
+        holes.requireNoneReplacedBy(record);
+        return Optional.of(row);
     }
 
     private void apply(ConsumerRecord<byte[], byte[]> record, Effect effect, Sink sink) {

@@ -132,6 +132,27 @@ public final class Sink implements AutoCloseable {
         }
     }
 
+    public void forgetStaleRows(Target target) {
+        stale = stale.withoutTable(target.id());
+    }
+
+    /** Marks as stale, even past a reset, the rows that may have missed a change and have had none since the last commit. */
+    public void noteLostRecords(Target target, Predicate<Object[]> mayHaveMissedOne) {
+        try (RowCursor rows = target.scanAll(committed())) {
+            for (Object[] row = rows.next(); row != null && !stale.isFull(target.id()); row = rows.next()) {
+                if (mayHaveMissedOne.test(row) && !hasChangedMoreThan(target, row, 0)) {
+                    stale = stale.with(target.delete(row));
+                }
+            }
+        }
+        stale = stale.withLossIn(target.id());
+    }
+
+    /** Whether, as of the last commit, some rows were stale that {@link #noteLostRecords} had marked. */
+    public boolean hadLostRecords(Target target) {
+        return record().staleRows().orElse(StaleRows.NONE).afterLoss().contains(target.id());
+    }
+
     /** Whether so many changes were rejected that {@link #current} trusts no row, until the table is truncated. */
     public boolean hasLostTrackOfStaleRows(Target target) {
         return stale.isFull(target.id());
@@ -148,7 +169,10 @@ public final class Sink implements AutoCloseable {
     public Object[] current(Target target, Object[] keyRow) {
         RowChange key = target.delete(keyRow);
         if (stale.mayHold(key)) {
-            throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
+            throw stale.afterLoss().contains(target.id())
+                    ? Unreadable.afterLostRecords()
+                    : new Unreadable(
+                            "it leaves a large value unchanged, but a change that was rejected may have set it");
         }
         return latestRow(target, keyRow)
                 .orElseThrow(() ->
@@ -230,7 +254,7 @@ public final class Sink implements AutoCloseable {
 
     /** Deletes all rows as part of the open transaction. */
     public void truncate(Target target) {
-        stale = stale.withoutTable(target.id());
+        forgetStaleRows(target);
         batch.deleteOwnRows(target.table().store().id());
         try (RowCursor rows = target.scanAll(committed())) {
             for (Object[] row = rows.next(); row != null; row = rows.next()) {

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
  * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
  * @param staleRows a release that does not know it skips it
+ * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
  */
 public record SourceRecord(
         long revision,
@@ -34,14 +35,25 @@ public record SourceRecord(
         long rejected,
         Map<Integer, Map<Integer, String>> columnNames,
         long currentAtMillis,
-        @Since(2) Optional<StaleRows> staleRows) {
+        @Since(2) Optional<StaleRows> staleRows,
+        @Since(2) Optional<String> positionBeforeReset) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
 
     public static SourceRecord of(SourceSpec spec) {
         return new SourceRecord(
-                0, spec, false, Optional.empty(), false, 0, 0, Map.of(), System.currentTimeMillis(), Optional.empty());
+                0,
+                spec,
+                false,
+                Optional.empty(),
+                false,
+                0,
+                0,
+                Map.of(),
+                System.currentTimeMillis(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -59,7 +71,8 @@ public record SourceRecord(
                 rejected,
                 columnNames,
                 currentAtMillis,
-                staleRows);
+                staleRows,
+                positionBeforeReset);
     }
 
     public SourceRecord remove() {
@@ -73,12 +86,23 @@ public record SourceRecord(
                 rejected,
                 columnNames,
                 currentAtMillis,
-                staleRows);
+                staleRows,
+                positionBeforeReset);
     }
 
     public SourceRecord reset() {
         return new SourceRecord(
-                revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of(), currentAtMillis, Optional.empty());
+                revision + 1,
+                spec,
+                removed,
+                Optional.empty(),
+                true,
+                0,
+                0,
+                Map.of(),
+                currentAtMillis,
+                staleRows.flatMap(StaleRows::lost),
+                position.or(() -> positionBeforeReset));
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
@@ -93,7 +117,8 @@ public record SourceRecord(
                 rejected,
                 columnNames,
                 currentAtMillis,
-                staleRows);
+                staleRows,
+                positionBeforeReset);
     }
 
     /** The same, with all else put in those terms. {@code tables} has them by their ids in the cluster that was saved. */
@@ -116,7 +141,8 @@ public record SourceRecord(
                 rejected,
                 names,
                 currentAtMillis,
-                staleRows.map(stale -> new StaleRows(Target.renumber(stale.keys(), ids))));
+                staleRows.map(stale -> stale.renumber(ids)),
+                positionBeforeReset);
     }
 
     /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
@@ -135,7 +161,17 @@ public record SourceRecord(
 
     SourceRecord currentAt(long millis) {
         return new SourceRecord(
-                revision, spec, removed, position, wasReset, changes, rejected, columnNames, millis, staleRows);
+                revision,
+                spec,
+                removed,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                columnNames,
+                millis,
+                staleRows,
+                positionBeforeReset);
     }
 
     SourceRecord advance(
@@ -152,6 +188,7 @@ public record SourceRecord(
                         .collect(Collectors.toMap(
                                 Target::id, target -> target.table().namesByFirstSlot())),
                 currentAtMillis,
-                Optional.of(stale).filter(_ -> !stale.keys().isEmpty()));
+                Optional.of(stale).filter(_ -> !stale.keys().isEmpty()),
+                Optional.empty());
     }
 }

@@ -4,19 +4,29 @@ import dev.shunt.dataflow.RowChange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
- * The rows whose last change was rejected. A later change that leaves out a large value cannot take it from such a row.
+ * The rows whose last change was rejected or lost. A later change that leaves out a large value cannot take it from such a row.
  *
  * @param keys by {@link Target#id}, hashes of the rows' keys. Once there are {@link #MOST_KEYS}, any row may be stale
+ * @param afterLoss the tables whose stale rows may have missed records that are gone, which no reset brings back
  */
-public record StaleRows(Map<Integer, Set<Long>> keys) {
-    static final StaleRows NONE = new StaleRows(Map.of());
+public record StaleRows(Map<Integer, Set<Long>> keys, Set<Integer> afterLoss) {
+    static final StaleRows NONE = new StaleRows(Map.of(), Set.of());
 
     /** They are written with every commit. */
     private static final int MOST_KEYS = 500;
+
+    public StaleRows {
+        afterLoss = Objects.requireNonNullElse(afterLoss, Set.<Integer>of()).stream()
+                .filter(keys::containsKey)
+                .collect(Collectors.toSet());
+    }
 
     boolean isFull(int table) {
         return of(table).size() >= MOST_KEYS;
@@ -49,6 +59,25 @@ public record StaleRows(Map<Integer, Set<Long>> keys) {
         return replace(table, Set.of());
     }
 
+    StaleRows withLossIn(int table) {
+        var next = new HashSet<>(afterLoss);
+        next.add(table);
+        return new StaleRows(keys, next);
+    }
+
+    /** What a reset leaves. */
+    Optional<StaleRows> lost() {
+        return Optional.of(new StaleRows(
+                        afterLoss.stream().collect(Collectors.toMap(table -> table, this::of)), afterLoss))
+                .filter(_ -> !afterLoss.isEmpty());
+    }
+
+    StaleRows renumber(Map<Integer, Integer> ids) {
+        return new StaleRows(
+                Target.renumber(keys, ids),
+                afterLoss.stream().filter(ids::containsKey).map(ids::get).collect(Collectors.toSet()));
+    }
+
     private Set<Long> of(int table) {
         return keys.getOrDefault(table, Set.of());
     }
@@ -56,7 +85,7 @@ public record StaleRows(Map<Integer, Set<Long>> keys) {
     private StaleRows replace(int table, Set<Long> hashes) {
         var next = new HashMap<>(keys);
         next.compute(table, (_, _) -> hashes.isEmpty() ? null : hashes);
-        return new StaleRows(next);
+        return new StaleRows(next, afterLoss);
     }
 
     private static long hash(RowChange row) {

@@ -11,4 +11,10 @@ public final class Unreadable extends RuntimeException {
     public Unreadable(ColumnDefinition column, String why) {
         this("column " + column.name() + ": " + why);
     }
+
+    public static Unreadable afterLostRecords() {
+        return new Unreadable(
+                "it leaves a large value unchanged, but a change that was deleted unread may have set it; have the"
+                        + " origin send the table's rows again, or delete them here, and run shunt reset-source");
+    }
 }

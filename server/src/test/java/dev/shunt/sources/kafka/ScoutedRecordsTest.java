@@ -2,6 +2,8 @@ package dev.shunt.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -10,68 +12,112 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** All sources run on one node, so none may keep much. */
+/** All sources run on one node, and share what may be kept. */
 class ScoutedRecordsTest {
     private static final TopicPartition PARTITION = new TopicPartition("t", 0);
     private static final int RECORD_BYTES = 100_000;
+    /** What a node with a heap of 1 GB has. */
+    private static final long NODE_BYTES = 64 << 20;
 
-    private final ScoutedRecords scouted = new ScoutedRecords();
+    private static final short EPOCH = 0;
+
+    private final AtomicLong free = new AtomicLong(NODE_BYTES);
+    private final ScoutedRecords scouted = source();
 
     @Test
     void whatHasBeenReadIsDropped() {
-        add(5);
+        add(scouted, 5);
 
         scouted.dropBelow(PARTITION, 3);
 
-        assertThat(scouted.between("t", 0, 0, 5))
-                .extracting(record -> record.offset())
-                .containsExactly(3L, 4L);
+        assertThat(offsetsIn(scouted)).containsExactly(3L, 4L);
     }
 
     @Test
-    void aSourceThatIsBehindKeepsLittle() {
-        add(200);
+    void aSourceThatIsBehindKeepsLittleIfTheNodeHasNoRoom() {
+        free.set(0);
+        add(scouted, 200);
 
-        assertThat(scouted.between("t", 0, 0, 200)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
+        assertThat(offsetsIn(scouted)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A Debezium source that keeps up can stop on a compacted topic that is written in Kafka's transactions",
-            withExceptions = AssertionError.class)
+    void sourcesThatAreBehindShareTheNodesRoomAndGiveItBack() {
+        List<ScoutedRecords> sources = Stream.generate(this::source).limit(8).toList();
+        sources.forEach(source -> add(source, 400));
+
+        assertThat(sources.stream()
+                                .mapToLong(source -> offsetsIn(source).size())
+                                .sum()
+                        * RECORD_BYTES)
+                .isLessThan(NODE_BYTES + sources.size() * (2L << 20));
+        sources.forEach(ScoutedRecords::close);
+        assertThat(free).hasValue(NODE_BYTES);
+    }
+
+    @Test
+    void aSecondOfABusyTopicIsKeptBesideASourceThatIsBehind() {
+        add(source(), 700);
+        add(scouted, 30);
+
+        assertThat(offsetsIn(scouted)).hasSize(30);
+    }
+
+    @Test
     void thoseOfACommittedTransactionAreKeptToo() {
-        short epoch = 0;
-        scouted.keepThoseOf("t");
-        Stream.of(
-                        MemoryRecords.withTransactionalRecords(
-                                Compression.NONE, 7, epoch, 0, new SimpleRecord(0, new byte[1])),
-                        MemoryRecords.withEndTransactionMarker(
-                                1, 0, 0, 7, epoch, new EndTransactionMarker(ControlRecordType.COMMIT, 0)))
-                .forEach(records -> scouted.add(PARTITION, records.firstBatch(), 0));
+        write(0, 7);
+        write(1, 8);
+        write(2, 9);
+        end(3, 8, ControlRecordType.ABORT);
+        end(4, 7, ControlRecordType.COMMIT);
 
-        assertThat(scouted.between("t", 0, 0, 2)).hasSize(1);
+        assertThat(offsetsIn(scouted)).containsExactly(0L);
+        assertThat(Stream.of(0, 1, 2, 3, 4, 5).filter(offset -> scouted.areBlank(PARTITION, offset, offset + 1)))
+                .containsExactly(1, 3, 4);
+        scouted.close();
+        assertThat(free).hasValue(NODE_BYTES);
     }
 
-    /** A limit that all sources of a node share would allow both this and the little that many may keep. */
     @Test
-    @ExpectedToFail(
-            value = "A Debezium source that keeps up with 3 MB a second of a compacted topic can stop",
-            withExceptions = AssertionError.class)
-    void aSecondOfABusyTopicIsKept() {
-        add(30);
+    void aTransactionWhoseMarkerWasCompactedIsNotCommittedByTheNext() {
+        write(0, 7);
+        write(2, 7);
+        end(3, 7, ControlRecordType.COMMIT);
 
-        assertThat(scouted.between("t", 0, 0, 30)).hasSize(30);
+        assertThat(offsetsIn(scouted)).containsExactly(2L);
+        assertThat(scouted.areBlank(PARTITION, 0, 2)).isFalse();
     }
 
-    private void add(int records) {
-        scouted.keepThoseOf("t");
+    private ScoutedRecords source() {
+        var source = new ScoutedRecords(free);
+        source.keepThoseOf("t");
+        return source;
+    }
+
+    private void write(long offset, long producer) {
+        var records = MemoryRecords.withTransactionalRecords(
+                offset, Compression.NONE, producer, EPOCH, 0, 0, new SimpleRecord(0, new byte[1]));
+        scouted.add(PARTITION, records.firstBatch(), offset);
+    }
+
+    private void end(long offset, long producer, ControlRecordType how) {
+        var marker =
+                MemoryRecords.withEndTransactionMarker(offset, 0, 0, producer, EPOCH, new EndTransactionMarker(how, 0));
+        scouted.add(PARTITION, marker.firstBatch(), offset);
+    }
+
+    private static List<Long> offsetsIn(ScoutedRecords source) {
+        return source.between(PARTITION, 0, Long.MAX_VALUE).stream()
+                .map(record -> record.offset())
+                .toList();
+    }
+
+    private static void add(ScoutedRecords source, int records) {
         for (long offset = 0; offset < records; offset++) {
             MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(0, new byte[RECORD_BYTES]))
                     .batches()
-                    .forEach(batch -> scouted.add(PARTITION, batch, 0));
+                    .forEach(batch -> source.add(PARTITION, batch, 0));
         }
     }
 }
