@@ -92,7 +92,7 @@ class FormatsTest {
         }
         assertThat(difference(Files.readAllLines(file), now))
                 .as(
-                        "If no release has %s yet, delete it and run: mvn test -Dtest=FormatsTest -Dformats.update."
+                        "If main does not have %s yet, delete it and run: mvn test -Dtest=FormatsTest -Dformats.update."
                                 + " Otherwise see \"Changing a format\" in CONTRIBUTING.md",
                         file)
                 .isEmpty();

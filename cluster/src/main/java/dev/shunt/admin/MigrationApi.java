@@ -38,7 +38,7 @@ public interface MigrationApi {
             new Procedure<>("cancel", Role.MIGRATE, Cancel.class, MigrationReport.class);
 
     /** Cancels an author's requests that are still being planned, and gives the migrations that came of them. */
-    @Since(2)
+    @Since(3)
     Procedure<Withdraw, History> WITHDRAW = new Procedure<>("withdraw", Role.MIGRATE, Withdraw.class, History.class);
 
     /** Swaps the migration in if it is held. While the reply's report is FILLING or HELD, nothing was done yet. */
@@ -138,7 +138,7 @@ public interface MigrationApi {
             Optional<String> message,
             Optional<String> commit,
             boolean noWait,
-            @Since(2) Optional<Long> sentAtVersion) {
+            @Since(3) Optional<Long> sentAtVersion) {
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
             return new ApplyRequest(
                     plan,
@@ -210,14 +210,14 @@ public interface MigrationApi {
     record Watch(long migration) {}
 
     /** @param after the revision that it follows. Without one, a late copy of it is not fenced */
-    @Since(2)
+    @Since(3)
     record Promote(long migration, Optional<Long> after) {}
 
     /**
      * It changes whenever a request that was sent earlier must no longer take effect. Its lower half grows when a migration
      * is entered in the journal, swaps or ends. The upper half changes with each request that is taken up, and with the coordinator.
      */
-    record Revision(long number, @Since(2) Optional<Long> liveVersion) {
+    record Revision(long number, @Since(3) Optional<Long> liveVersion) {
         public static Revision of(long ofJournal, int fence, long liveVersion) {
             return new Revision((long) fence << Integer.SIZE | ofJournal, Optional.of(liveVersion));
         }
@@ -251,7 +251,7 @@ public interface MigrationApi {
 
     record Cancel(long migration, Optional<String> author) {}
 
-    @Since(2)
+    @Since(3)
     record Withdraw(String author) {}
 
     record History(List<MigrationReport> migrations) {}

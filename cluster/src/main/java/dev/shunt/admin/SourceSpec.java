@@ -73,7 +73,7 @@ public record SourceSpec(
             // transaction
             // then lands in parts if a partition stalls. Turn it on behind a Filter transformation. See
             // journal/bug-kafka-transactions-in-parts.md.
-            @Since(2) Optional<Boolean> filtered) {
+            @Since(3) Optional<Boolean> filtered) {
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");
         }

@@ -45,6 +45,11 @@ public record ClusterState(
         return shape.filter(known -> known.featureLevel() >= featureLevel).isPresent();
     }
 
+    /** Whether the log has set a lower level. Until it sets one, the cluster has the level at which it was founded. */
+    boolean isHeldBelowLevel(int featureLevel) {
+        return shape.isPresent() && !isAtLevel(featureLevel);
+    }
+
     Optional<ClusterState> reshape(ClusterShape next) {
         if (next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {
             return Optional.empty();

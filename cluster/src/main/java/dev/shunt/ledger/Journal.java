@@ -285,7 +285,7 @@ public record Journal(
     }
 
     /** Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards. */
-    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation) {
+    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation, boolean keepsWindow) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
@@ -293,7 +293,7 @@ public record Journal(
                     committed,
                     generation,
                     migration.pacing().allowedRowsPerSecond(),
-                    migration.windowEndsAtMillis());
+                    migration.windowEndsAtMillis().filter(_ -> keepsWindow));
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });

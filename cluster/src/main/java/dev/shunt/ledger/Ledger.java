@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.change.Blocker;
+import dev.shunt.change.Phase;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
@@ -67,6 +68,8 @@ public final class Ledger implements LogApplier {
             Optional<Interim> interim,
             @Since(2) Optional<Semantics> semantics,
             @Since(2) Optional<TwinnedLoads> twinned) {}
+
+    private static final int LEVEL_THAT_HEEDS_INTERIMS = 3;
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
@@ -137,6 +140,22 @@ public final class Ledger implements LogApplier {
     /** The same for a change, to which an epoch in the middle of a load is of use only if that does not reach it. */
     public synchronized Publication frontierFor(PlanFootprint footprint) {
         return isReachedByLoad(footprint) ? state.published() : readable();
+    }
+
+    /**
+     * Whether a swap has ended, or a hold become ready, on account of an interim epoch that some nodes may take no notice of.
+     * They would find a further swap or a release void, so none may be proposed until the frontier has caught up.
+     */
+    public synchronized boolean isAheadOfOlderNodes() {
+        Journal journal = state.journal();
+        Publication frontier = state.published();
+        return state.isHeldBelowLevel(LEVEL_THAT_HEEDS_INTERIMS)
+                && interim.isPresent()
+                && (frontier.version() < journal.live().number()
+                        || journal.held().stream()
+                                .filter(held -> held.phase() == Phase.HELD)
+                                .anyMatch(held -> !frontier.held()
+                                        .contains(held.migration().id())));
     }
 
     public synchronized boolean hasLargeLoad() {
@@ -431,7 +450,12 @@ public final class Ledger implements LogApplier {
                         true,
                         step.parts().stream()
                                 .map(part -> transactions.accept(
-                                        part, writableTables(), this::isDurable, this::twinOf, step))
+                                        part,
+                                        writableTables(),
+                                        this::isDurable,
+                                        this::twinOf,
+                                        !state.isHeldBelowLevel(LoadLocks.LEVEL_THAT_GIVES_WAY),
+                                        step))
                                 .toList());
             case Step.AdvanceLoad(long rows, Optional<Boolean> dividing) -> {
                 transactions.advanceLoad(rows, dividing.orElse(false));
@@ -479,8 +503,12 @@ public final class Ledger implements LogApplier {
     private Verdict requeue(Step.Requeue step) {
         Journal journal = state.journal();
         ClusterState ended = state.withGenerationEnded();
-        Optional<ClusterState> next =
-                journal.requeue(step, committed(), ended.generation().number()).map(ended::journalled);
+        Optional<ClusterState> next = journal.requeue(
+                        step,
+                        committed(),
+                        ended.generation().number(),
+                        !state.isHeldBelowLevel(Restart.LEVEL_THAT_KEEPS_WINDOWS))
+                .map(ended::journalled);
         if (next.isPresent()) {
             List<StoreId> stopped = journal.running(step.migration())
                     .orElseThrow()

@@ -6,6 +6,7 @@ import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.value.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,14 +30,16 @@ public record LoadLocks(
         List<KeyBounds> bounds,
         Optional<LoadManifest> rows,
         Optional<String> source,
-        Optional<Boolean> blind) {
-    static LoadLocks of(LoadManifest rows, WritePart.Conditions conditions) {
+        @Since(3) Optional<Boolean> blind) {
+    public static final int LEVEL_THAT_GIVES_WAY = 3;
+
+    static LoadLocks of(LoadManifest rows, WritePart.Conditions conditions, boolean mayGiveWay) {
         return new LoadLocks(
                 rows.load(),
                 rows.keys().bounds(),
                 Optional.of(rows),
                 conditions.sourceOffset().map(SourceOffset::name),
-                Optional.of(conditions.isBlind()));
+                Optional.of(conditions.isBlind()).filter(_ -> mayGiveWay));
     }
 
     /** For a load that had reserved its place, and has read its rows there. */

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
+import dev.shunt.value.Since;
 import java.util.Optional;
 
 /**
@@ -18,7 +19,9 @@ public record Restart(
         CommitPoint after,
         long generation,
         Optional<Double> allowedRowsPerSecond,
-        Optional<Long> windowEndsAtMillis) {
+        @Since(3) Optional<Long> windowEndsAtMillis) {
+    static final int LEVEL_THAT_KEEPS_WINDOWS = 3;
+
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
     public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {
         return windowEndsAtMillis.map(end -> end - nowMillis).filter(millis -> millis >= 1000 * upperSeconds);

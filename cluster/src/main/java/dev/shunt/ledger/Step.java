@@ -41,7 +41,8 @@ public sealed interface Step {
      *
      * @param overwritten the hashes of those that it writes all the same, as the load {@linkplain LoadLocks#givesWay gives way}
      */
-    record Cleared(WritePart.Id transaction, long load, Optional<List<Long>> overwritten) {
+    record Cleared(
+            WritePart.Id transaction, long load, @Since(3) Optional<List<Long>> overwritten) {
         public Cleared(WritePart.Id transaction, long load) {
             this(transaction, load, Optional.empty());
         }

@@ -238,6 +238,7 @@ final class Transactions {
             Set<Long> liveTables,
             Predicate<LoadFile> durable,
             Function<StoreId, Optional<StoreId>> twins,
+            boolean mayGiveWay,
             Step.AcceptWrites step) {
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
@@ -279,7 +280,7 @@ final class Transactions {
                 .orElse(UnaryOperator.identity());
         Outcome outcome = lost
                 ? new Outcome.LoadLost()
-                : decide(blocks, directed, part.commitIf().get(), liveTables, step);
+                : decide(blocks, directed, part.commitIf().get(), liveTables, mayGiveWay, step);
         if (outcome instanceof Outcome.Committed(CommitPoint point)) {
             recentDeletions.ifPresent(recent -> deletedBy(part, blocks)
                     .filter(keys -> !keys.bounds().isEmpty())
@@ -327,6 +328,7 @@ final class Transactions {
             UnaryOperator<ChangeBlock> directed,
             WritePart.Conditions conditions,
             Set<Long> liveTables,
+            boolean mayGiveWay,
             Step.AcceptWrites step) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
@@ -344,7 +346,10 @@ final class Transactions {
         if (conditions.sourceOffset().isEmpty()
                 || conditions.load().isPresent()
                 || blocks.getFirst().rows() > 0) {
-            conditions.load().ifPresentOrElse(load -> append(load, conditions, step), () -> append(blocks, directed));
+            conditions
+                    .load()
+                    .ifPresentOrElse(
+                            load -> append(load, conditions, mayGiveWay, step), () -> append(blocks, directed));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
@@ -371,11 +376,12 @@ final class Transactions {
         }
     }
 
-    private void append(LoadManifest load, WritePart.Conditions conditions, Step.AcceptWrites step) {
+    private void append(
+            LoadManifest load, WritePart.Conditions conditions, boolean mayGiveWay, Step.AcceptWrites step) {
         List<Portion> portions;
         if (load.rows() >= step.largeRows()) {
-            largeLoad = Optional.of(
-                    new LargeLoad(backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, conditions))));
+            largeLoad = Optional.of(new LargeLoad(
+                    backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, conditions, mayGiveWay))));
             portions = List.of(Portion.EMPTY);
         } else {
             portions = largeLoad.map(large -> large.follow(load)).orElseGet(load::portions);

@@ -69,7 +69,7 @@ public interface ToWorker {
     Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
 
     /** Counts in the same shards as {@link #SAMPLE}. */
-    @Since(2)
+    @Since(3)
     Endpoint<KeyScan, KeysCounted> COUNT_KEYS = new Endpoint<>("count-keys", KeyScan.class, KeysCounted.class);
 
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
@@ -141,7 +141,7 @@ public interface ToWorker {
             Optional<Resource> slowIn,
             @Since(2) Optional<List<Trail.Death>> deaths,
             @Since(2) Optional<List<StoreId>> interruptedIn,
-            @Since(2) Optional<SortedSet<ShardId>> unverified) {}
+            @Since(3) Optional<SortedSet<ShardId>> unverified) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 

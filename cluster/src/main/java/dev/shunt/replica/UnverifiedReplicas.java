@@ -42,12 +42,12 @@ final class UnverifiedReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(UnverifiedReplicas.class);
 
     /** It is asked at every feature level. A node that does not know it has no replica in doubt, and can be copied from. */
-    @Since(2)
+    @Since(3)
     private static final Endpoint<Question, Answer> DIGEST =
             new Endpoint<>("replica.digest", Question.class, Answer.class);
 
     /** The same, but a replica that was never in doubt is read too. */
-    @Since(2)
+    @Since(3)
     private static final Endpoint<Question, Answer> ANY_DIGEST =
             new Endpoint<>("replica.any-digest", Question.class, Answer.class);
 

@@ -22,7 +22,7 @@ public enum Format {
     public static final String COMMANDS_SETTING = "command_format";
 
     public static final int FIRST_FEATURE_LEVEL = 1;
-    private static final int FEATURE_LEVEL = 2;
+    private static final int FEATURE_LEVEL = 3;
 
     private final int version;
 

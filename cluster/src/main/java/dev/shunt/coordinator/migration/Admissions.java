@@ -60,7 +60,7 @@ public final class Admissions {
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
-    private static final int LEVEL_THAT_COUNTS_KEYS = 2;
+    private static final int LEVEL_THAT_COUNTS_KEYS = 3;
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
     private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);

@@ -84,7 +84,7 @@ public final class Migrations {
                 .running(migration)
                 .filter(running -> running.phase() == Phase.HELD)
                 .map(RunningMigration::migration);
-        if (held.isEmpty()) {
+        if (held.isEmpty() || term.ledger().isAheadOfOlderNodes()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
         if (!request.after().map(fence::admits).orElse(true)) {
@@ -115,7 +115,7 @@ public final class Migrations {
         Journal journal = term.state().journal();
         log.follow(journal);
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
-        if (!swapping && journal.swapping().isEmpty()) {
+        if (!swapping && journal.swapping().isEmpty() && !term.ledger().isAheadOfOlderNodes()) {
             journal.running().stream()
                     .filter(running ->
                             running.readyToSwap() && !running.migration().hold())

@@ -38,6 +38,7 @@ public final class RetentionTimer {
         if (!releasing
                 && live.retainsPrior()
                 && journal.swapping().isEmpty()
+                && !term.ledger().isAheadOfOlderNodes()
                 && !running.equals(releasedBeside)
                 && term.loop().since(liveSince).toMillis() >= live.retainMillis()) {
             releasing = true;

@@ -88,7 +88,7 @@ public final class LockedKeys {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
         }
         Optional<List<Long>> overwritten = contested
-                .filter(_ -> held.givesWay() && part.load().isEmpty())
+                .filter(_ -> givesWay(held) && part.load().isEmpty())
                 .flatMap(_ -> overwrittenIn(blocks.get(), held));
         if (overwritten.isPresent()) {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load(), overwritten)));
@@ -96,6 +96,11 @@ public final class LockedKeys {
         waiting.add(part.transaction());
         turnFrom = Optional.of(term.loop().now());
         return Optional.empty();
+    }
+
+    /** A load that an earlier build began may say so at any level. */
+    private boolean givesWay(LoadLocks held) {
+        return held.givesWay() && term.shape().featureLevel() >= LoadLocks.LEVEL_THAT_GIVES_WAY;
     }
 
     /** The ledger's locks, to which {@link #among} keeps until the next review. */
@@ -107,7 +112,7 @@ public final class LockedKeys {
     /** Those of these keys that are locked, or may be. */
     long[] among(KeyBounds bounds, long[] hashes) {
         long[] locked = locks.filter(
-                        held -> !held.givesWay() && held.bounds().stream().anyMatch(bounds::overlaps))
+                        held -> !givesWay(held) && held.bounds().stream().anyMatch(bounds::overlaps))
                 .map(held -> Arrays.stream(hashes)
                         .filter(hash -> held.rows().isEmpty() || !areFree(new long[] {hash}, held))
                         .toArray())

@@ -26,7 +26,7 @@ record Offsets(Map<Integer, Topic> tables) {
             Map<Integer, Integer> leaderEpochs,
             long begunAtMillis,
             @Since(2) Optional<Map<Integer, List<Long>>> landed,
-            @Since(2) Optional<Map<Integer, Long>> lastSentMillis) {
+            @Since(3) Optional<Map<Integer, Long>> lastSentMillis) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());

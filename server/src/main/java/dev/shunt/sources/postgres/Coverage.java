@@ -38,8 +38,8 @@ record Coverage(
             String key,
             Map<Long, Long> attachments,
             Map<String, String> types,
-            @Since(2) Optional<Map<Long, List<Long>>> lineage,
-            @Since(2) Optional<Long> withdrawals) {}
+            @Since(3) Optional<Map<Long, List<Long>>> lineage,
+            @Since(3) Optional<Long> withdrawals) {}
 
     /**
      * How the catalog stood at one time.
