@@ -46,8 +46,24 @@ At first only `=` counted as such a part. The review of that found the same prod
 
 **Cost.** The values for such a subquery are taken from the join of those tables, so a view stores more, and an edit of a condition on them reaches the subquery's stores.
 
-**Still open**, with `aJoinOnAFormulaGuardsTheKeyOfALateralSubquery`: a join, `EXISTS` or `IN` that can fail itself stays behind the subquery, as in that wrong guess. So does a table that no equality
-ties to the left side, which would make a product, one that is also compared with what stays, and a subquery of the `WHERE` that uses the time. Nothing is moved past a function in `FROM`, a grouping or a set operation.
+### Joins that stay behind it
+**How it showed.** Among those drawn views. With `JOIN orders o ON o.id = e.id + 6`, the key still failed for a row that has no order.
+
+**Cause.** A join, `EXISTS` or `IN` that can fail itself stays behind the subquery, as in that wrong guess. So does a table that is also compared with the subquery.
+
+**Fix.** It stays there, but `JoinGuard` first looks each row's key up among the table's distinct keys, and drops the rows that find none. That neither fails nor repeats a row, so a tenant makes no product.
+A row whose key fails is kept, and so are all if a key of the table does.
+The guard made some rows too large for a later subquery to read again, which then read the `FROM` as it was written, with all its failures. `RelationBuilder.startOver` now forgets that form.
+
+We drew 300 views with such joins. Of their 1,200 runs, 94 had failed where PostgreSQL answers under four sets of `enable_*`, and now 9 do. None began to, and none answers where its result depends on the failure.
+But 51 now answer where all four fail, as [the join drops the row first](#where-the-two-still-differ). PostgreSQL orders these joins by cost, and under six more settings it answers in all but 20 of them.
+
+**Tests.** In `FailingRowsTest`: `aJoinOnAFormulaGuardsTheKeyOfALateralSubquery`, `soDoOtherJoinsThatStayBehindIt`, `aLaterSubqueryDoesNotUndoThatGuard` and `suchAGuardHidesNoFailureOfItsJoin`.
+
+**Cost.** Such a view stores the table's distinct keys and one more join, and an upgrade builds it again.
+
+**Still open**, with `aJoinByAnInequalityGuardsTheKeyOfALateralSubquery`: a table that no equality ties to the left side guards nothing, as each write to it would have to look at all rows.
+Nor does a query that can fail itself or uses the time, or a left join. Nothing is moved past a function in `FROM`, a grouping or a set operation.
 
 ### A correlation further out
 **How it showed.** Among the drawn views above. In `(SELECT sum(n) FROM (SELECT ... FROM e, LATERAL (...) s WHERE (SELECT sum(ref::int) ...) > 1) q WHERE q.k = u.k)`,

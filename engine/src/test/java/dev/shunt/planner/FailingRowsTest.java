@@ -619,11 +619,48 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S10: a later join that can fail itself does not guard the key of a LATERAL subquery",
-            withExceptions = SqlException.class)
     void aJoinOnAFormulaGuardsTheKeyOfALateralSubquery() throws SQLException {
         rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.id = e.id + 6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ", orders o WHERE o.code::int = e.id",
+                ", orders o WHERE o.customer = e.id AND o.id > s.n",
+                " WHERE e.id + 6 IN (SELECT id FROM orders)",
+                " WHERE EXISTS (SELECT 1 FROM orders o WHERE o.id = e.id + 6)"
+            })
+    void soDoOtherJoinsThatStayBehindIt(String rest) throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + rest);
+    }
+
+    /** The rows have too many operators for the last subqueries to read again, and the FROM as it was written has few. */
+    @Test
+    void aLaterSubqueryDoesNotUndoThatGuard() throws SQLException {
+        rowsThatAreLeftOutFailNothing("""
+SELECT n, (SELECT sum(code::int) FROM orders z WHERE z.customer = e.id)
+FROM events e LEFT JOIN LATERAL (SELECT id AS n FROM orders WHERE id = e.ref::int UNION ALL SELECT e.id) s ON e.id > 0,
+    (SELECT customer, min(id) AS id FROM orders GROUP BY customer) o
+WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT count(*) FROM cities z WHERE z.id >= e.id)
+    AND (SELECT sum(code::int) FROM orders z WHERE z.customer <= e.id) > 0
+""");
+    }
+
+    /** With NULL for the key that fails, no row would have a match. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c.city::int = e.id", "c.id = e.kind::int"})
+    void suchAGuardHidesNoFailureOfItsJoin(String key) throws SQLException {
+        aFailureIsNotTakenForNull(
+                "SELECT n FROM events e, " + BY_BAD_KEY + ", customers c WHERE e.id = 1 AND " + key);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S10: a later join by an inequality does not guard the key of a LATERAL subquery",
+            withExceptions = SqlException.class)
+    void aJoinByAnInequalityGuardsTheKeyOfALateralSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer >= e.id");
     }
 
     @Test

@@ -101,6 +101,9 @@ public final class Pipeline {
         rows.keepEarly(resolve(plain));
         PostponedLateral.in(relation()).ifPresent(lateral -> keepBefore(lateral, nested));
         rows.whileJoining(() -> nested.forEach(conjunct -> keepIf(conjunct, true)));
+        if (!nested.isEmpty()) {
+            PostponedLateral.guardedIn(relation()).ifPresent(lateral -> keepBefore(lateral, new ArrayList<>()));
+        }
     }
 
     /** Takes from the list the conjuncts that need not wait for the LATERAL subquery, and joins that after them. */
@@ -114,7 +117,7 @@ public final class Pipeline {
         RelationBuilder whole = rows;
         rows = block.binding().buildOn(lateral.others());
         keep(Expressions.and(first));
-        whole.replace(lateral.joinedTo(relation()));
+        whole.startOver(lateral.joinedTo(relation()));
         rows = whole;
     }
 

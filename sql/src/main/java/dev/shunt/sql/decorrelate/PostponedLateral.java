@@ -50,6 +50,9 @@ public final class PostponedLateral {
         before = mark.inputs().getFirst();
         IntStream.range(0, width(before)).forEach(column -> positions.put(column, column));
         later = new ArrayList<>(chain.steps());
+    }
+
+    private PostponedLateral moved() {
         takeConditions();
         for (Optional<Table> next = nextTable(); next.isPresent(); next = nextTable()) {
             later.remove(next.get());
@@ -57,14 +60,27 @@ public final class PostponedLateral {
             hasMoved = true;
             takeConditions();
         }
+        return this;
+    }
+
+    private PostponedLateral guarded() {
+        later.stream()
+                .flatMap(step -> step instanceof Table table && table.kind() != JoinKind.LEFT ? Stream.of(table) : null)
+                .forEach(this::guardBy);
+        return this;
     }
 
     /** Empty if there is no such subquery. */
     public static Optional<PostponedLateral> in(Relation from) {
-        return LateralChain.of(from).map(PostponedLateral::new);
+        return LateralChain.of(from).map(chain -> new PostponedLateral(chain).moved().guarded());
     }
 
-    /** Whether a join or a condition now comes before it that was written after it. */
+    /** The same with nothing moved, for when the subqueries of the WHERE have become joins. */
+    public static Optional<PostponedLateral> guardedIn(Relation from) {
+        return LateralChain.of(from).map(chain -> new PostponedLateral(chain).guarded());
+    }
+
+    /** Whether a join or a condition now comes before it, or guards it, that was written after it. */
     public boolean hasMoved() {
         return hasMoved;
     }
@@ -132,6 +148,23 @@ public final class PostponedLateral {
         }
     }
 
+    /** A table that stays behind the subquery still drops first the rows for which it has no key. */
+    @SuppressWarnings("ReferenceEquality")
+    private void guardBy(Table table) {
+        var places = new HashMap<>(positions);
+        table.range().stream().forEach(column -> places.put(column, width(before) + column - table.start()));
+        List<Expression> conditions = Stream.concat(
+                        Expressions.conjuncts(table.on()).stream(),
+                        later.stream()
+                                .flatMap(step -> step instanceof Condition(Expression test) ? Stream.of(test) : null))
+                .filter(test -> isKnown(test, table.range()))
+                .map(test -> Expressions.remap(test, places::get))
+                .toList();
+        Relation guarded = JoinGuard.applied(before, table.rows(), conditions);
+        hasMoved |= guarded != before;
+        before = guarded;
+    }
+
     private Optional<Table> nextTable() {
         return later.stream()
                 .flatMap(step -> step instanceof Table table ? Stream.of(table) : null)
@@ -153,6 +186,7 @@ public final class PostponedLateral {
                         && !canFail(table, table.on())
                         && Expressions.conjuncts(table.on()).stream().anyMatch(test -> ties(table, test));
         return isTied
+                && table.kind() != JoinKind.SEMI
                 && !needsWhatStaysBehind(table)
                 && !JoinedPart.hasProduct(table.rows())
                 && !LateralChain.hasFailingKey(table.rows());

@@ -115,6 +115,12 @@ public final class RelationBuilder {
         earlier.add(relation);
     }
 
+    /** For the same rows in a form that fails for fewer. A guard that read an earlier form would have all its failures. */
+    public void startOver(Relation relation) {
+        earlier.clear();
+        replace(relation);
+    }
+
     /** What the rows have been, the latest first. Each has at least the rows there are now, and their first columns. */
     List<Relation> earlier() {
         return earlier.reversed();
