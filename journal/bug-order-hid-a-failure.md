@@ -33,8 +33,22 @@ We did not compute the key on a read, as one of a few rows would then hide the f
 
 **Still open**, with `norIfThatOrderIsNoArithmetic`: groups save nothing if both sides have as many as rows. So it is for `(a.x || b.y)::int`, a product of doubles, or a join by an inequality.
 
+## The order of a subquery
+**How it showed.** Among the same drawn views. `SELECT count(*) FROM (SELECT id FROM events ORDER BY ref::int) q` answered. So did a view that groups the rows that `opened < now()` picks, and orders the groups so.
+
+**Cause.** A subquery's order counted only if the view just filtered and projected its rows. And a view's checks were given up before the view joined the clock, even if only its own stores needed that.
+
+**Fix.** `SubqueryOrders` takes the keys through the conditions and joins above them, up to a grouping, window or set operation that nothing further out can narrow. PostgreSQL has sorted all rows that get there, whatever its plan.
+`ClockedGraph.restoreChecks` tries the checks once more when the graph has been accepted.
+
+Of 1,728 runs of 500 drawn views that nest such subqueries, 588 had answered where PostgreSQL always fails. Now 320 do. None began to fail where it answers, and no further view is refused.
+
+**Tests.** In `FailingRowsTest`: `aSubquerysOrderThatNothingFollowsCanFail`, `soItCanBelowOtherOperators` and `butNotForRowsThatPostgresNeedNotSort`.
+
+**Cost.** A check over those joins, as for a column that can fail. A graph that had to give up a check is planned once or twice more.
+
 ## What is left
-- **A subquery's order** counts only if the view just filters and projects its rows, and then only for those that it keeps (`aSubquerysOrderThatNothingFollowsCanFail`).
-  Which others PostgreSQL sorts depends on the conditions that it moves into the subquery. To check all would fail views that are right.
+- **A subquery's order** is not checked for the rows that a join or a condition further out drops (`aSubquerysOrderCanFailForARowThatAJoinDrops`), on the right of an outer join, or outside the view's `FROM`.
+  Which of those PostgreSQL sorts depends on the conditions that it moves into the subquery, and on whether the join's other side is empty. To check all would fail views that are right.
 - **The time.** The rows that a formula of the time picks are not checked, as a store would have to look at all of them each second (`anOrderBehindAFormulaOfTheTimeCanFail`).
-  Nor are those of a view that joins the clock for its own rows, or that only reads another's condition on the time. A key that is the view's only use of the time is not computed either.
+  Nor are those of a view that only reads another's condition on the time. A key that is the view's only use of the time is not computed either.

@@ -50,6 +50,8 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
 
     private static final String BAD_SUM = "(SELECT sum(ref::int) FROM events)";
 
+    private static final String BADLY_ORDERED = "(SELECT id, kind, opened FROM events ORDER BY ref::int) q";
+
     private static final String BY_BAD_KEY =
             "LATERAL (SELECT code::int AS n FROM orders WHERE id = e.ref::int ORDER BY 1 LIMIT 1) s";
 
@@ -536,11 +538,42 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S5: a subquery's order that nothing follows is not computed, so its failure is not seen",
-            withExceptions = AssertionError.class)
     void aSubquerysOrderThatNothingFollowsCanFail() throws SQLException {
         aFailureIsNotTakenForNull("SELECT count(*) FROM (SELECT id FROM events ORDER BY ref::int) q");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind FROM %s GROUP BY kind HAVING count(*) > 5",
+                "SELECT city FROM customers c JOIN %s ON q.id = c.id",
+                "SELECT kind, city FROM %s LEFT JOIN customers USING (id)",
+                "SELECT id FROM orders UNION SELECT id FROM %s",
+                "SELECT count(*) FROM %s WHERE opened < now()"
+            })
+    void soItCanBelowOtherOperators(String query) throws SQLException {
+        aFailureIsNotTakenForNull(query.formatted(BADLY_ORDERED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM %s WHERE kind = 'cart'",
+                "SELECT kind FROM %s GROUP BY kind HAVING kind = 'cart'",
+                "SELECT * FROM (SELECT kind, count(*) FROM %s GROUP BY kind) g WHERE kind = 'cart'",
+                "SELECT city FROM customers c JOIN %s ON q.id = c.id WHERE c.id = 1",
+                "SELECT CASE WHEN id = 0 THEN (SELECT count(*) FROM %s) END FROM orders"
+            })
+    void butNotForRowsThatPostgresNeedNotSort(String query) throws SQLException {
+        rowsThatAreLeftOutFailNothing(query.formatted(BADLY_ORDERED));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: a subquery's order is not computed for the rows that a join drops",
+            withExceptions = AssertionError.class)
+    void aSubquerysOrderCanFailForARowThatAJoinDrops() throws SQLException {
+        soItCanBelowOtherOperators("SELECT kind FROM %s JOIN orders o ON o.customer = q.id");
     }
 
     @Test
@@ -651,8 +684,7 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
     @ParameterizedTest
     @ValueSource(strings = {"c.city::int = e.id", "c.id = e.kind::int"})
     void suchAGuardHidesNoFailureOfItsJoin(String key) throws SQLException {
-        aFailureIsNotTakenForNull(
-                "SELECT n FROM events e, " + BY_BAD_KEY + ", customers c WHERE e.id = 1 AND " + key);
+        aFailureIsNotTakenForNull("SELECT n FROM events e, " + BY_BAD_KEY + ", customers c WHERE e.id = 1 AND " + key);
     }
 
     @Test

@@ -141,7 +141,7 @@ public final class Planner {
             Plan plan = planning.apply(graph.graph());
             SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
             if (readers.isEmpty()) {
-                if (graph.restoreOrders()) {
+                if (graph.restoreOrders() || graph.restoreChecks()) {
                     continue;
                 }
                 return plan;

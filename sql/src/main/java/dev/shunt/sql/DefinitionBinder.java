@@ -1,5 +1,6 @@
 package dev.shunt.sql;
 
+import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -21,6 +22,7 @@ import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.SharedValues;
 import dev.shunt.value.SqlState;
@@ -48,8 +50,10 @@ final class DefinitionBinder {
         requireDistinct(query.names().stream()
                 .map(name -> new Name(query.offset(), name))
                 .toList());
-        return new ViewDefinition(
-                view.name().text(), query.fields(), query.relation(), view.sql(), OrderChecks.of(query));
+        List<Relation> checks = Lists.concatenate(
+                OrderChecks.of(query),
+                SubqueryOrders.of(query.relation(), environment.binding().ordersInFrom()));
+        return new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql(), checks);
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

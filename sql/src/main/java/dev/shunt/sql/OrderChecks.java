@@ -13,10 +13,12 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.bind.BoundQuery;
+import dev.shunt.sql.bind.OrderedRows;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The keys of a view's ORDER BY that decide none of its rows. No store needs them, but one that fails must fail the view. */
 final class OrderChecks {
@@ -27,30 +29,39 @@ final class OrderChecks {
         if (view.ordered().isEmpty()) {
             return List.of();
         }
-        Relation rows = view.ordered().get().rows();
-        var ofRows = new ArrayList<Expression>();
-        var ofTime = new ArrayList<Expression>();
-        for (Expression key : SortKey.values(view.ordered().get().keys())) {
-            Origin origin = Origin.of(rows, key);
-            if (isShown(key, rows, view.names().size())) {
-                continue;
-            }
-            if (Clock.decides(origin.formula)) {
-                ofTime.add(Clock.at(new Column(0, Type.TIMESTAMPTZ), origin.formula));
-            } else if (Relations.canFailOver(origin.source, origin.formula) && !origin.picksRows()) {
-                ofRows.add(key);
-            }
-        }
+        OrderedRows order = view.ordered().get();
+        Relation rows = order.rows();
+        Predicate<Expression> isShown = key -> isShown(key, rows, view.names().size());
+        List<Expression> ofRows =
+                ofRows(order).stream().filter(isShown.negate()).toList();
+        List<Expression> ofTime = SortKey.values(order.keys()).stream()
+                .filter(isShown.negate())
+                .map(key -> Origin.of(rows, key).formula)
+                .filter(Clock::decides)
+                .map(formula -> Clock.at(new Column(0, Type.TIMESTAMPTZ), formula))
+                .filter(Facts::canFail)
+                .toList();
         var checks = new ArrayList<Relation>();
         if (!ofRows.isEmpty()) {
-            checks.add(new Relation.Project(rows, List.copyOf(ofRows)));
+            checks.add(new Relation.Project(rows, ofRows));
         }
-        ofTime.removeIf(key -> !Facts.canFail(key));
         // A graph gains no clock only for this.
         if (!ofTime.isEmpty() && ClockTables.isNeededBy(view.relation())) {
             checks.add(eachSecond(ofTime, rows));
         }
         return List.copyOf(checks);
+    }
+
+    /** The keys that can fail for some rows and not for others. */
+    static List<Expression> ofRows(OrderedRows order) {
+        return SortKey.values(order.keys()).stream()
+                .filter(key -> {
+                    Origin origin = Origin.of(order.rows(), key);
+                    return !Clock.decides(origin.formula)
+                            && Relations.canFailOver(origin.source, origin.formula)
+                            && !origin.picksRows();
+                })
+                .toList();
     }
 
     /** Where a key is computed, and how. */

@@ -32,6 +32,7 @@ public final class ClockedGraph {
     private final Set<String> unchecked = new HashSet<>();
     private final Concessions concessions;
     private boolean followsOrders;
+    private boolean hasRestoredChecks;
 
     /** The views whose state needed the time before it was joined. */
     private final Set<String> suspected = new HashSet<>();
@@ -103,6 +104,16 @@ public final class ClockedGraph {
     public boolean restoreOrders() {
         followsOrders = true;
         return concessions.restoreOrders();
+    }
+
+    /**
+     * For a graph that has proved acceptable. The checks of a view that has joined the clock went before it did, and may not have
+     * been in the way. They get one more try. False if there are none.
+     */
+    public boolean restoreChecks() {
+        boolean isFirst = !hasRestoredChecks;
+        hasRestoredChecks = true;
+        return isFirst && unchecked.removeAll(joined);
     }
 
     /** They join the clock, and then go. That comes before all else, so that no view changes, or is refused, for its checks. */

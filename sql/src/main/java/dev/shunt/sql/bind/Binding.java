@@ -13,7 +13,10 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -27,6 +30,7 @@ public final class Binding {
     private final Parameters parameters;
     private final Optional<Execution> execution;
     private final Expansion expansion = new Expansion();
+    private final Map<Relation, OrderedRows> ordersInFrom = new IdentityHashMap<>();
     private int outerReferences;
     private boolean usedExecution;
     private Optional<String> view = Optional.empty();
@@ -68,6 +72,15 @@ public final class Binding {
     public void enterView(String name, Subqueries way) {
         view = Optional.of(name);
         subqueries = way;
+    }
+
+    /** For each query in a FROM that has an order, by the identity of its rows. */
+    public Map<Relation, OrderedRows> ordersInFrom() {
+        return Collections.unmodifiableMap(ordersInFrom);
+    }
+
+    void noteOrderOf(FromClause item) {
+        item.ordered().ifPresent(order -> ordersInFrom.put(item.relation(), order));
     }
 
     public Binding unguarded() {

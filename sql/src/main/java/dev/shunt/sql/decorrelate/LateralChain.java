@@ -41,7 +41,8 @@ record LateralChain(Relation.Join lateral, List<Step> steps, List<Expression> co
             case Relation.Project project -> of(project.input()).flatMap(chain -> chain.select(project.columns()));
             case Relation.Filter filter -> of(filter.input()).map(chain -> chain.where(filter.condition()));
             case Relation.Join join when join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT -> of(join);
-            case Relation.Join join when join.kind() == JoinKind.SEMI -> of(join.left()).map(chain -> chain.join(join, true));
+            case Relation.Join join
+            when join.kind() == JoinKind.SEMI -> of(join.left()).map(chain -> chain.join(join, true));
             case Relation _ -> Optional.empty();
         };
     }
@@ -93,7 +94,11 @@ record LateralChain(Relation.Join lateral, List<Step> steps, List<Expression> co
         boolean inner = join.kind() == JoinKind.INNER;
         var table = new Table(
                 join.kind(), other, width, inner ? Expression.TRUE : Expressions.substitute(join.condition(), all));
-        var joined = new LateralChain(lateral, concatenate(steps, List.of(table)), join.kind().keepsRightColumns() ? all : columns, width + added.size());
+        var joined = new LateralChain(
+                lateral,
+                concatenate(steps, List.of(table)),
+                join.kind().keepsRightColumns() ? all : columns,
+                width + added.size());
         return inner ? joined.where(join.condition()) : joined;
     }
 }

@@ -72,7 +72,8 @@ public final class PostponedLateral {
 
     /** Empty if there is no such subquery. */
     public static Optional<PostponedLateral> in(Relation from) {
-        return LateralChain.of(from).map(chain -> new PostponedLateral(chain).moved().guarded());
+        return LateralChain.of(from)
+                .map(chain -> new PostponedLateral(chain).moved().guarded());
     }
 
     /** The same with nothing moved, for when the subqueries of the WHERE have become joins. */
