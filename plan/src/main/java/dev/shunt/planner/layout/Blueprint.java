@@ -42,6 +42,9 @@ public final class Blueprint {
     private final Hindsight hindsight;
     private final int attempt;
     private final Map<Identity, JoinOrder> orders;
+    /** Equal groups have one store, in whatever order each lists its keys. Every join must go by that store's order. */
+    private final Map<Identity, GroupKey> groupKeys;
+
     private final Map<String, ViewChange> changes;
     private final JoinLayout joins;
     private final Map<StoreId, Design> designs = new LinkedHashMap<>();
@@ -53,7 +56,7 @@ public final class Blueprint {
     private String currentView = "";
 
     public Blueprint(Precedent precedent, Map<String, ViewChange> changes) {
-        this(precedent, changes, Hindsight.NONE, 1, new HashMap<>());
+        this(precedent, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>());
     }
 
     private Blueprint(
@@ -61,7 +64,9 @@ public final class Blueprint {
             Map<String, ViewChange> changes,
             Hindsight hindsight,
             int attempt,
-            Map<Identity, JoinOrder> orders) {
+            Map<Identity, JoinOrder> orders,
+            Map<Identity, GroupKey> groupKeys) {
+        this.groupKeys = groupKeys;
         this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
@@ -83,7 +88,7 @@ public final class Blueprint {
     }
 
     private Blueprint with(Hindsight learnt) {
-        return new Blueprint(precedent, changes, learnt, attempt + 1, orders);
+        return new Blueprint(precedent, changes, learnt, attempt + 1, orders, groupKeys);
     }
 
     public List<Design> designs() {
@@ -188,7 +193,8 @@ public final class Blueprint {
     }
 
     GroupKey keyOf(Atom.Group group) {
-        return precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys()));
+        return groupKeys.computeIfAbsent(
+                group.id(), _ -> precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys())));
     }
 
     RowDesign addIndex(IndexRequest request, List<Tap> inputs) {

@@ -35,7 +35,7 @@ public record SourceRecord(
         long rejected,
         Map<Integer, Map<Integer, String>> columnNames,
         long currentAtMillis,
-        @Since(3) Optional<StaleRows> staleRows,
+        @Since(2) Optional<StaleRows> staleRows,
         @Since(3) Optional<String> positionBeforeReset) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
