@@ -58,6 +58,7 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClusterUrl url;
     private final Consumer<String> delays;
+    private final NodeAddresses addresses;
     private int node;
     private Connection connection;
     private Optional<FutureTask<Dialled>> dialling = Optional.empty();
@@ -70,6 +71,7 @@ public final class AdminClient implements AutoCloseable {
     public AdminClient(ClusterUrl url, Consumer<String> delays) {
         this.url = url;
         this.delays = delays;
+        this.addresses = new NodeAddresses(url, AdminClient::graphIdAt);
     }
 
     /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
@@ -203,9 +205,9 @@ public final class AdminClient implements AutoCloseable {
         return call(command, request, Duration.ZERO);
     }
 
-    /** Another client of this cluster, which tries the given address first. */
+    /** Another client of this cluster, which tries the given address first if it leads there. */
     public AdminClient through(String address) {
-        return new AdminClient(url.startingWith(address));
+        return new AdminClient(addresses.preferring(address));
     }
 
     /** Holds one or the other. */
@@ -251,6 +253,16 @@ public final class AdminClient implements AutoCloseable {
         return call(MigrationApi.GRAPH_ID, Procedure.NOTHING, QUICK).id();
     }
 
+    /** It tries each address once. */
+    private static Optional<String> graphIdAt(ClusterUrl place) {
+        try (var client = new AdminClient(place)) {
+            return client.call(MigrationApi.GRAPH_ID, Procedure.NOTHING, QUICK, Duration.ZERO)
+                    .id();
+        } catch (Unreachable | IllegalStateException _) {
+            return Optional.empty();
+        }
+    }
+
     public SourceApi.SourceChanges declareSources(SourceApi.DeclareSources request) {
         var command = request.dryRun() ? SourceApi.PLAN_SOURCES : SourceApi.DECLARE_SOURCES;
         return call(command, request, PLANNING);
@@ -285,9 +297,9 @@ public final class AdminClient implements AutoCloseable {
         call(UserApi.CHANGE_USER, request, QUICK);
     }
 
-    /** A connection for SQL, to the given address or else the next that lets us in. It is the caller's to close. */
+    /** A connection for SQL, to the given address if that is this cluster's, or else the next that lets us in. It is the caller's to close. */
     public Connection open(String address) throws SQLException {
-        ClusterUrl candidates = url.startingWith(address);
+        ClusterUrl candidates = addresses.preferring(address);
         for (int index = 0; ; index++) {
             try {
                 return candidates.connect(index, LOGIN_TIMEOUT);

@@ -65,6 +65,10 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
         return host.contains(":") ? "[" + host + "]" : host;
     }
 
+    ClusterUrl only(String address) {
+        return new ClusterUrl(user, password, List.of(address), tls);
+    }
+
     ClusterUrl startingWith(String address) {
         return new ClusterUrl(
                 user,

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The transport over TCP, with one connection from each node to each other. Requests to one endpoint of one node arrive
@@ -49,6 +50,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final EventLoopGroup threads;
     private final EventLoop ownCalls;
     private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
+    private final Map<NodeId, String> givenEndpoints;
     private final AtomicLong calls = new AtomicLong();
     private boolean started;
 
@@ -81,6 +83,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 new DefaultThreadFactory("transport", true),
                 NioIoHandler.newFactory());
         ownCalls = threads.next();
+        givenEndpoints = peers.stream().collect(Collectors.toUnmodifiableMap(Peer::id, Peer::endpoint));
         peers.forEach(this::addPeer);
     }
 
@@ -185,6 +188,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
         services.add(endpoint, handler);
+    }
+
+    @Override
+    public String endpointOf(Peer peer) {
+        return givenEndpoints.getOrDefault(peer.id(), peer.endpoint());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.shunt.transport;
 
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,11 @@ public interface Transport {
 
     /** The peers that have not answered this node's pings for some seconds. */
     Set<NodeId> silentPeers();
+
+    /** Where this node looks for the peer, which is not where the log has it if it has been moved. */
+    default String endpointOf(Peer peer) {
+        return peer.endpoint();
+    }
 
     /** Whether the peer's machine turned the last connection down, which means that the node is not running there. */
     default boolean isRefusedBy(NodeId peer) {

@@ -55,11 +55,11 @@ public final class Membership {
         }
         for (NodeId node : shape.nodes()) {
             Peer known = shape.places().get(node.number()).peer();
-            if (known.endpoint().equals(wanted.endpoint())) {
+            if (term.transport().endpointOf(known).equals(wanted.endpoint())) {
                 return shape.staying().contains(node) && known.host().equals(wanted.host())
                         ? CompletableFuture.completedFuture(invite(shape, node))
                         : refuseToAdd("%s is the address of %s, on host %s. It is free once that has been drained."
-                                .formatted(known.endpoint(), node, known.host()));
+                                .formatted(wanted.endpoint(), node, known.host()));
             }
         }
         ClusterShape next = shape.withJoiner(wanted);
@@ -210,7 +210,7 @@ public final class Membership {
                 shape.name(),
                 shape.shardCount(),
                 shape.founders(),
-                shape.peers().stream().map(Peer::endpoint).toList(),
+                shape.peers().stream().map(term.transport()::endpointOf).toList(),
                 shape.peers().stream().map(Peer::host).toList(),
                 !term.log().mayVote(node));
         return new AddReply(Optional.empty(), Optional.of(invitation));

@@ -185,7 +185,7 @@ final class StatusReporter {
         return new NodeStatus(
                 node.number(),
                 peer.host(),
-                peer.endpoint(),
+                term.transport().endpointOf(peer),
                 term.shape().membershipStateOf(node),
                 roster.reports().containsKey(node),
                 term.log().voters().contains(node),
