@@ -47,4 +47,9 @@ The logs of the promise check have the same verdict after dozens of restarts, fo
 **Tests.** `CanariesTest`, and in `SlowNodesTest`, `aWaitForTheProcessorIsNotBlamedOnTheNetworkOrTheDisk` and `onABusyMachineASlowLinkIsFoundAndTakenBackWhenItIsWell`. None uses real time.
 The same three nodes then had no verdict in three restarts, on a busier machine. `healthy` still took 47 to 58 s there, of which the node needed 32 s to start and answer. So a machine can still be too slow for the 45 s of `WrongVouchIT`.
 
+The check's `slow` was run with seed 4411 on three cores, at loads of 101 to 152 on 32, and **broke its time bounds there with and without the fix**. No answer was wrong. Each run found its four slow nodes, and no other.
+- With the fix, a read lacked a write for 10.9 s beside a capped link (P3, P49).
+- A second run logged what the old rule would have said, and the new one never cleared a link that the old suspected. It had waits of 12 and 25 s. The whole machine stood still during the longer, as its wall clock jumped by over a minute.
+- At 2bf98133, a writer waited 11.2 s beside a capped link (P10, P49).
+
 **Cost.** Where the arithmetic takes 50 ms, as on a node with three threads for each core, a link is slow from 100 ms and no longer from 40. A link that is slow from a node's start is found one round trip later.
