@@ -36,7 +36,17 @@ a row filter when any schema does. Both are copied when such a count is reset, a
 
 `OriginChangesTest` has each. **Cost.** Such a partition is copied when any table leaves any publication. So is a table that gains a shared column beside one that is not sent, such as a generated one.
 
-## What is left
-A row filter that is given or lifted by a second entry in the publication, and taken back between two looks, leaves nothing in the catalog, and the stream has
-no word of the rows that it left out. The statistics are the only trace. They come some seconds late, and the table is wrong until then. With `track_counts` off, or
-if the server crashes before it has a count other than 0, they never come. `OriginChangesTest` shows that. To name each followed table in the publication, without a filter, avoids it, unless it is a partition and the publication has `publish_via_partition_root`.
+## A row filter that only the statistics told of
+**How it showed.** The fixes above left this as a known issue. A second entry in the publication gave or lifted a row filter, and was taken back between two looks. The table was wrong until the
+server's statistics had counted the deletion, some seconds later, and for good if `track_counts` was off or the server crashed first.
+
+**Cause.** No query sees the deleted entry, and the stream has no word of the rows that it left out.
+
+**Fix.** The server keeps a catalog's deleted rows until every slot has been confirmed beyond them, and the source confirms only after a look. `EXPLAIN ANALYZE` of a bitmap scan says how many entries the index had, and how many
+of those were visible (`DeadRows`). If a hidden one names the table, an ancestor or their schema, the source notes the highest OID of any hidden entry, and copies the table when that has risen.
+A count would not do, as the next edit cleans up after the last. The statistics are still compared, as OIDs wrap around.
+
+**Tests.** `OriginChangesTest.aRowFilterThatWasAnotherForAWhileIsNoticedWithoutStatistics`, and the one after it.
+
+**Cost.** Each look makes one more query for a table that has a row filter, and for a partition that could get one. Such an edit can cost two copies, as the statistics follow, and costs one even if it is rolled back
+or is of another publication. The position has one more optional field, which older releases skip.

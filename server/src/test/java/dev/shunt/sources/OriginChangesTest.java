@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes at a PostgreSQL origin that its stream does not tell of. In the tables of cases, {@code /} ends a transaction. */
 @Tag("long")
@@ -155,9 +154,6 @@ class OriginChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the server's statistics tell of a row filter that was given and taken back",
-            withExceptions = AssertionError.class)
     void aRowFilterThatWasAnotherForAWhileIsNoticedWithoutStatistics() throws SQLException {
         try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE r")) {
             server.follow("t");
@@ -166,6 +162,31 @@ class OriginChangesTest {
                     ALTER PUBLICATION shunt DROP TABLE t""");
             server.catchUp();
             assertThat(server.rows("t")).hasSize(3);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            r                | TABLE t WHERE (id < 0)  | TABLE t                 | 4
+            t WHERE (id < 5) | TABLES IN SCHEMA public | TABLES IN SCHEMA public | 2
+            t WITH (publish_via_partition_root) | TABLE r WHERE (id < 0) | TABLE r | 4
+            """)
+    void soItIsEachTimeThoughTheServerCleansUpDuringTheOutage(String published, String added, String dropped, int rows)
+            throws SQLException {
+        try (var server = new FollowedServer(HERE, LEAF + "CREATE PUBLICATION shunt FOR TABLE " + published)) {
+            server.follow("t");
+            server.execute("SET track_counts = off");
+            for (int id = 7; id <= 8; id++) {
+                server.pause();
+                server.execute(
+                        "ALTER PUBLICATION shunt ADD %s; INSERT INTO t VALUES (%d, 0); ALTER PUBLICATION shunt DROP %s"
+                                .formatted(added, id, dropped),
+                        "CHECKPOINT",
+                        "VACUUM pg_publication_rel, pg_publication_namespace");
+                server.declare("t");
+                server.catchUp();
+            }
+            assertThat(server.rows("t")).hasSize(rows);
         }
     }
 

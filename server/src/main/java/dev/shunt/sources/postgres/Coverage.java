@@ -33,13 +33,16 @@ record Coverage(
      * @param lineage for the table and each that it is a partition of, the transactions that last wrote the rows of its
      *     columns. To attach or detach a table writes them all. Without it the table is copied again.
      * @param withdrawals a count that moves if the table may have had another row filter for a while
+     * @param lastWithdrawn while the server keeps a deleted entry of a publication that may have given it one, the highest OID of any
+     *     deleted entry. Unlike a count, it rises with the next though an earlier one is cleaned up.
      */
     record Structure(
             String key,
             Map<Long, Long> attachments,
             Map<String, String> types,
             @Since(3) Optional<Map<Long, List<Long>>> lineage,
-            @Since(3) Optional<Long> withdrawals) {}
+            @Since(3) Optional<Long> withdrawals,
+            @Since(3) Optional<Long> lastWithdrawn) {}
 
     /**
      * How the catalog stood at one time.
@@ -65,6 +68,10 @@ record Coverage(
         return structure.flatMap(Structure::lineage).orElse(Map.of());
     }
 
+    long lastWithdrawn() {
+        return structure.flatMap(Structure::lastWithdrawn).orElse(0L);
+    }
+
     /** What has happened since to what the server publishes, if anything. Only a person can say whether that was meant. */
     Optional<String> gapBefore(Reading later) {
         if (later.coverage.membership.isEmpty()) {
@@ -83,6 +90,7 @@ record Coverage(
                 && structure
                         .flatMap(Structure::withdrawals)
                         .equals(later.coverage.structure.flatMap(Structure::withdrawals))
+                && later.coverage.lastWithdrawn() <= lastWithdrawn()
                 && structure.map(Structure::key).equals(later.coverage.structure.map(Structure::key))
                 && later.coverage
                         .attachments()

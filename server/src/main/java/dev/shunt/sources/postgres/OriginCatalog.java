@@ -35,19 +35,26 @@ record OriginCatalog(Connection connection, String publication) {
              JOIN pg_depend d ON refobjid = pnnspid AND refclassid = 'pg_namespace'::regclass
              WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid IN (TABLE line))""";
 
+    /** Publishing a table's schema lifts its row filter. */
+    private static final String HAS_FILTER =
+            "EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid AND prqual IS NOT NULL)";
+
+    /** A partition can get one by being named, or from an ancestor that is. */
+    private static final String MAY_GET_FILTER = """
+            relispartition AND NOT puballtables
+            AND (pubviaroot OR NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid))""";
+
     /**
-     * Publishing a table's schema lifts its row filter. A partition can get one by being named, or from an ancestor that is. If that
-     * is taken back, only the statistics have a trace: they count the rows deleted from any publication. A visit to a published
-     * schema leaves one in pg_depend.
+     * If either is taken back, the statistics count the rows deleted from any publication, though late or never. A visit to a
+     * published schema leaves a trace in pg_depend. After that count come the schemas and the tables whose {@link DeadRows} tell at once.
      */
     private static final String WITHDRAWALS = """
-            CASE WHEN EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid AND prqual IS NOT NULL)
-                THEN pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass)
+            CASE WHEN %1$s THEN pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass)
                     + (SELECT coalesce(sum(d.xmin::text::bigint), 0) FROM pg_depend d
                        WHERE classid = 'pg_class'::regclass AND objid = c.oid AND refclassid = 'pg_namespace'::regclass) ELSE 0 END
-            + CASE WHEN relispartition AND NOT puballtables
-                    AND (pubviaroot OR NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid))
-                THEN pg_stat_get_tuples_deleted('pg_publication_rel'::regclass) ELSE 0 END""";
+            + CASE WHEN %2$s THEN pg_stat_get_tuples_deleted('pg_publication_rel'::regclass) ELSE 0 END,
+            CASE WHEN %1$s THEN ARRAY(SELECT l.relnamespace FROM line JOIN pg_class l USING (oid)) END,
+            CASE WHEN %2$s THEN ARRAY(TABLE line) END""".formatted(HAS_FILTER, MAY_GET_FILTER);
 
     /** A constraint outlasts REINDEX CONCURRENTLY, which its index does not. */
     private static final String KEY = """
@@ -111,9 +118,9 @@ record OriginCatalog(Connection connection, String publication) {
         String table = Long.toString(oid);
         String membership = connection.getMetaData().getDatabaseMajorVersion() >= 15
                 ? MEMBERSHIP.formatted(SCHEMAS, KEY, WITHDRAWALS)
-                : MEMBERSHIP.formatted("NULL", KEY, "0");
+                : MEMBERSHIP.formatted("NULL", KEY, "0, NULL, NULL");
         List<String[]> published = Server.query(connection, membership, table, name, publication, table);
-        String[] root = published.isEmpty() ? new String[] {"", "f", "", "", "0"} : published.getFirst();
+        String[] root = published.isEmpty() ? new String[] {"", "f", "", "", "0", null, null} : published.getFirst();
 
         var attachments = new TreeMap<Long, Long>();
         var files = new TreeMap<Long, Long>();
@@ -144,14 +151,33 @@ record OriginCatalog(Connection connection, String publication) {
                         UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
             }
         }
-        var structure =
-                new Coverage.Structure(root[2], attachments, types, Optional.of(lineage(root[3])), number(root[4]));
+        var structure = new Coverage.Structure(
+                root[2],
+                attachments,
+                types,
+                Optional.of(lineage(root[3])),
+                number(root[4]),
+                lastWithdrawn(root[5], root[6], earlier));
         return new Coverage.Reading(
                 new Coverage(root[0], files, numbers, Optional.of(structure)),
                 "t".equals(root[1]),
                 unsent,
                 writers,
                 defaulted);
+    }
+
+    /** Each of the arrays is null if none of its kind can change the table's row filter. */
+    private Optional<Long> lastWithdrawn(String schemas, String tables, Coverage earlier) throws SQLException {
+        var ofSchemas = new DeadRows(connection, "pg_publication_namespace");
+        var ofTables = new DeadRows(connection, "pg_publication_rel");
+        long last = 0;
+        if (schemas != null && ofSchemas.existWith("pnnspid", schemas)) {
+            last = ofSchemas.highestOid(earlier.lastWithdrawn());
+        }
+        if (tables != null && ofTables.existWith("prrelid", tables)) {
+            last = Math.max(last, ofTables.highestOid(earlier.lastWithdrawn()));
+        }
+        return Optional.of(last).filter(oid -> oid > 0);
     }
 
     private static Map<Long, List<Long>> lineage(String pairs) {
