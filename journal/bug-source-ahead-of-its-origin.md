@@ -26,8 +26,14 @@ A reading that waited for the stream was thrown away if a transaction before its
 Now the catalog is read again when the stream has reached the place, and all before it is visible. If nothing differs, the reading is judged where it was.
 `SynchronousOriginTest` keeps one commit waiting at all times. It costs one more reading. A source still waits for as long as its tables' catalog changes again within each such round.
 
-## What is left
-If `synchronous_standby_names` has `*` or `shunt`, the server may be waiting for the source itself. It then shows the transaction only after the source has confirmed it,
-and the source confirms only what it has committed. To wait would hang the origin's writers for good. To confirm without committing would give up the position, and the copy
-that this needs waits for those same writers. So the source does not wait, unless `pg_stat_replication` shows it that another standby is chosen. The mix then lasts until its next look after
-the transaction has ended. `SynchronousOriginTest` shows it, and that such a server is answered.
+## A source that is the standby itself
+**How it showed.** The first fix left this as a known issue. If `synchronous_standby_names` has `*` or `shunt`, the server may show a transaction only after the source has confirmed it, and the source confirmed only what it had committed.
+To wait would hang the origin's writers for good, so it did not, and the mix lasted until its next look.
+
+**Fix.** A transaction that waits for its standby still holds its locks, so `pg_locks` tells whether it may have edited the catalog (`HiddenEdits`). Only such a one is confirmed before it is committed. It and all after it stay pending
+until the server shows it, and are then judged as any others. Meanwhile the slot no longer has them, so the source first commits a position in which all tables are to be copied again. The next commit takes that back.
+
+**Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
+
+**Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,
+all its tables are copied. A copy answers no writer, and waits for those that are open, so a source should still not be its origin's only standby.

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin whose commits wait for a standby. They are in its log, and so in the stream, before its queries see them. */
 @Tag("long")
@@ -91,13 +94,58 @@ class SynchronousOriginTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the source must confirm the transaction before it can learn that a partition was truncated",
-            withExceptions = AssertionError.class)
     void aTransactionLandsWholeThoughTheSourceIsASynchronousStandby() {
         stall("2 (shunt, absent)", REPLACE);
         server.catchUp();
         assertThat(server.rows("t")).isIn(List.of("1 1"), List.of("2 2"));
+    }
+
+    @Test
+    void soItDoesIfTheSourceIsTheOnlyStandby() {
+        Set<List<String>> seen = ConcurrentHashMap.newKeySet();
+        server.database.beforeCommit(() -> seen.add(server.rows("t")));
+        begin("*", REPLACE);
+        eventually(() -> assertThat(commit).isDone());
+        server.awaitSame("t");
+        assertThat(seen).isSubsetOf(Set.of(List.of("1 1"), List.of("2 2")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; SAVEPOINT s; TRUNCATE p0; INSERT INTO t VALUES (2, 2); COMMIT",
+                "INSERT INTO t VALUES (2, 2); ALTER TABLE t ALTER v TYPE INT USING v * 2",
+                "INSERT INTO t VALUES (2, 2); ALTER PUBLICATION shunt SET (publish = 'insert'); DELETE FROM t",
+                "INSERT INTO t VALUES (2, 2); ALTER PUBLICATION shunt DROP TABLE u; INSERT INTO u VALUES (2)"
+            })
+    void norDoesAPartOfAnyOtherThatEditsTheCatalogLand(String sql) {
+        stall("2 (shunt, absent)", sql);
+        server.catchUp();
+        assertThat(server.rows("t")).containsExactly("1 1");
+    }
+
+    @Test
+    void anEditThatTheStreamTellsOfLandsWithoutACopy() throws ExecutionException, InterruptedException {
+        stall("2 (shunt, absent)", "TRUNCATE u; INSERT INTO u VALUES (1)");
+        server.execute("INSERT INTO t VALUES (2, 2)");
+        server.catchUp();
+        long before = server.status().changes();
+        release();
+        server.awaitSame("t");
+        server.awaitSame("u");
+        assertThat(server.status().changes()).isEqualTo(before + 2);
+    }
+
+    @Test
+    void aRunThatEndsAfterItHasConfirmedSuchAnEditLosesNothing() throws ExecutionException, InterruptedException {
+        stall("2 (shunt, absent)", "TRUNCATE u; INSERT INTO u VALUES (1)");
+        server.execute("INSERT INTO t VALUES (2, 2)");
+        server.catchUp();
+        server.pause();
+        release();
+        server.declare("t", "u");
+        server.awaitSame("t");
+        server.awaitSame("u");
     }
 
     private void stall(String standbys, String sql) {

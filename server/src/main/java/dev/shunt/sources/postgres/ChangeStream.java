@@ -26,6 +26,7 @@ final class ChangeStream {
     private final Changes changes;
     private final List<Origin> origins;
     private final GapWatch gaps;
+    private final HiddenEdits hidden;
     private final Optional<StopAhead> stop;
 
     /** The place before the {@link #stop}, once the stream has passed it and is read only to explain the catalog. */
@@ -37,6 +38,9 @@ final class ChangeStream {
 
     private long lastTickAt = System.nanoTime() - TICK.toNanos();
     private boolean hasCommitted;
+    /** Whether more has been confirmed than is committed. */
+    private boolean isAhead;
+
     private State reported = State.STARTING;
 
     ChangeStream(
@@ -54,6 +58,7 @@ final class ChangeStream {
         this.origins = origins;
         this.gaps = gaps;
         this.stop = stop;
+        hidden = new HiddenEdits(server, origins);
     }
 
     void follow(long from) throws SQLException {
@@ -94,9 +99,11 @@ final class ChangeStream {
     private void step(SlotStream stream) throws SQLException {
         boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
-        if (!changes.inTransaction() && changes.mayCommit() && isWorthCommitting(idle, tick)) {
+        boolean commits = !changes.inTransaction() && changes.mayCommit() && isWorthCommitting(idle, tick);
+        if (commits) {
             commit(stream);
-        } else if (idle) {
+        }
+        if (idle && (!commits || hidden.areAwaited())) {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
         if (tick || state() != reported) {
@@ -106,7 +113,9 @@ final class ChangeStream {
     }
 
     private boolean isWorthCommitting(boolean idle, boolean tick) {
-        if (gaps.awaited().isPresent()) {
+        if (hidden.areAwaited()) {
+            return idle || tick;
+        } else if (gaps.awaited().isPresent()) {
             return gaps.awaited().get() <= changes.appliedUpTo();
         } else if (!hasCommitted) {
             return true;
@@ -164,6 +173,9 @@ final class ChangeStream {
             return false;
         }
         deferred = Optional.empty();
+        if (message.get() instanceof PgOutputMessage.Begin begin && beforeStop.isEmpty()) {
+            lookForHiddenEdits(begin, stream);
+        }
         try {
             changes.apply(message.get());
         } catch (Halt halt) {
@@ -174,6 +186,28 @@ final class ChangeStream {
             throw halt;
         }
         return true;
+    }
+
+    private void lookForHiddenEdits(PgOutputMessage.Begin begin, SlotStream stream) throws SQLException {
+        if (!gaps.hasSeen(begin.transaction()) && hidden.mayBeIn(begin.transaction())) {
+            changes.heardOf(begin.commitLsn());
+            if (changes.mayCommit()) {
+                commit(stream);
+            }
+            hidden.add(begin.transaction());
+        }
+    }
+
+    /**
+     * Lets the server end transactions that cannot be committed before it has. The slot then lacks them, so the log first says that
+     * all tables are to be copied again. The next commit takes that back.
+     */
+    private void confirmAhead(SlotStream stream) {
+        if (!isAhead) {
+            sink.commitAlone(position.withoutCopies());
+            isAhead = true;
+        }
+        stream.confirm(beforeStop.map(Position::lsn).orElse(changes.appliedUpTo()));
     }
 
     private boolean isStop(long commitLsn) {
@@ -204,13 +238,20 @@ final class ChangeStream {
     }
 
     private void commitBefore(Halt halt, SlotStream stream) throws SQLException {
-        if (halt.state() == State.STOPPED && changes.mayCommit()) {
+        if (halt.state() == State.STOPPED && changes.mayCommit() && !hidden.areAwaited()) {
             commit(stream);
         }
     }
 
     /** Does nothing if the catalog cannot be judged yet. */
     private void commit(SlotStream stream) throws SQLException {
+        if (hidden.areAwaited()) {
+            if (hidden.remain()) {
+                confirmAhead(stream);
+                return;
+            }
+            gaps.outdate();
+        }
         // A copy is committed at its own place, or changes that come faster than copies would keep every one from
         // landing.
         long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
@@ -225,6 +266,7 @@ final class ChangeStream {
         sink.commit(next.get());
         position = next.get();
         hasCommitted = true;
+        isAhead = false;
         stream.confirm(position.lsn());
         if (beforeStop.isPresent()) {
             throw stop.orElseThrow().halt();

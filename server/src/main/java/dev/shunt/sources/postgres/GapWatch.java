@@ -73,6 +73,16 @@ final class GapWatch {
         return visible.get().contains(transaction) || VisibleTransactions.mayWaitForSource(server);
     }
 
+    /** Whether one that it has just {@linkplain #admits admitted} could be seen. */
+    boolean hasSeen(long transaction) {
+        return visible.orElseThrow().contains(transaction);
+    }
+
+    /** Says that a transaction may have become visible since the last look. */
+    void outdate() {
+        isOutdated = true;
+    }
+
     void truncated(long table, long transaction) {
         Deque<Long> last = truncations.get(table);
         last.addLast(transaction);

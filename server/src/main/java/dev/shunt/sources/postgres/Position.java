@@ -130,6 +130,13 @@ record Position(
         return withTables(next);
     }
 
+    /** All its tables are to be copied again. */
+    Position withoutCopies() {
+        var next = new TreeMap<>(tables);
+        next.replaceAll((_, copy) -> copy.unfinished());
+        return withTables(next);
+    }
+
     Position withTables(Map<Integer, Copy> next) {
         return new Position(slot, lsn, next, timeline, last, places);
     }

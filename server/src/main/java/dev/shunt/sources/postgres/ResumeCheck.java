@@ -2,7 +2,6 @@ package dev.shunt.sources.postgres;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Checks that the server still has the transactions that the position has read. One that was restored from a snapshot of
@@ -39,9 +38,7 @@ final class ResumeCheck {
             throw Timeline.diverged(
                     "its slot stands at %s, where this source has never put it".formatted(Server.show(confirmed)));
         }
-        var tables = new TreeMap<>(position.tables());
-        tables.replaceAll((_, copy) -> copy.unfinished());
-        return position.withTables(tables);
+        return position.withoutCopies();
     }
 
     boolean hasPassed() {

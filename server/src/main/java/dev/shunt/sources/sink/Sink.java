@@ -65,7 +65,7 @@ public final class Sink implements AutoCloseable {
 
     /** Fences every earlier run. After this, the position is known to be the newest. */
     public void claim() {
-        write(record());
+        write(record(), batch);
     }
 
     /** The most that a reader may take in as one record. It is copied a few times before it is found to be too large a row. */
@@ -297,8 +297,24 @@ public final class Sink implements AutoCloseable {
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
-        write(record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale));
+        write(
+                record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale),
+                batch);
         rollBack();
+    }
+
+    /** Commits a position with no rows. All that has been added stays for the next commit. */
+    public void commitAlone(Object position) {
+        try (var nothing = new PendingChanges(database)) {
+            write(
+                    record().advance(
+                                    position,
+                                    0,
+                                    0,
+                                    targets.values(),
+                                    record().staleRows().orElse(StaleRows.NONE)),
+                    nothing);
+        }
     }
 
     /** Drops all that has been added since the last commit. */
@@ -354,13 +370,13 @@ public final class Sink implements AutoCloseable {
         }
     }
 
-    private void write(SourceRecord record) {
+    private void write(SourceRecord record, PendingChanges changes) {
         Register.Entry next = entry.next(Optional.of(record.currentAt(currentAtMillis())));
         if (Thread.currentThread().isInterrupted()) {
             throw Halt.superseded();
         }
         lastCommit =
-                register.write(next, offset -> batch.commit(tables(), offset)).orElseThrow(Halt::superseded);
+                register.write(next, offset -> changes.commit(tables(), offset)).orElseThrow(Halt::superseded);
         entry = next;
     }
 
