@@ -8,8 +8,8 @@ file or partition, which only the stream beyond the bad record can explain, so n
 
 **Fix.** The first has [a file of its own](bug-source-replay-loses-rows.md). For the second the stream begins again, knowing where it will stop (`StopAhead`), since a large batch cannot give up
 the part of a transaction that it has taken. From that transaction on nothing is applied, and the stream is read only up to the catalog's place. If that explains the catalog, what came before is committed.
-If not, the table is copied again, as it is when nothing stops the source.
+If not, the table is copied again, as it is when nothing stops the source. In that second reading a row that is too large to be received is left out beneath the driver (`ClippedMessages`).
 
-**Tests.** In `PostgresSourceTest`, `whatCameBeforeAnUnreadableRecordIsCommittedThoughATruncationFollows` and the three after it.
+**Tests.** In `PostgresSourceTest`, `whatCameBeforeAnUnreadableRecordIsCommittedThoughATruncationFollows` and the four after it.
 
 **Cost.** The source says that it has stopped only when it has read its whole backlog, and what it had not committed twice. A copy that was waiting to be committed is made twice.

@@ -118,6 +118,22 @@ class PostgresSourceTest {
     }
 
     @Test
+    void soIsWhatCameBeforeARowThatIsTooLargeToBeReceived() throws SQLException {
+        try (var server = new FollowedServer(NOTES, PARTITIONED)) {
+            server.follow("t");
+            server.pause();
+            server.execute(
+                    "INSERT INTO t VALUES (1, 1, 'a')",
+                    "INSERT INTO t SELECT n, 1, repeat('a', %d) FROM generate_series(2, 3) n"
+                            .formatted(server.database.maxWriteBytes() / 4),
+                    "TRUNCATE t");
+            server.declare("t");
+            server.await(State.STOPPED, "the server sent a row of");
+            assertThat(server.rows("t")).containsExactly("1 1 a");
+        }
+    }
+
+    @Test
     void butNotWhatCameAfterAChangeThatSentNothing() throws SQLException {
         try (var server = new FollowedServer(NOTES, PARTITIONED + "; INSERT INTO t VALUES (1, 1, 'a')")) {
             server.follow("t");

@@ -64,7 +64,11 @@ final class ChangeStream {
     void follow(long from) throws SQLException {
         Connection connection = server.connectToReplicate();
         try {
-            MessageLimit.impose(connection, sink.maxRecordBytes());
+            if (stop.isPresent()) {
+                MessageLimit.clip(connection, sink.maxRecordBytes());
+            } else {
+                MessageLimit.impose(connection, sink.maxRecordBytes());
+            }
             try (var stream = new SlotStream(open(connection, from))) {
                 while (true) {
                     step(stream);
@@ -149,8 +153,7 @@ final class ChangeStream {
         try {
             message = deferred.isPresent() ? deferred : stream.poll();
         } catch (Halt halt) {
-            commitBefore(halt, stream);
-            throw beforeStop.isPresent() ? stop.orElseThrow().halt() : halt;
+            throw commitBefore(halt, stream);
         }
         if (message.isEmpty()) {
             changes.heardOf(stream.lastHeardOf());
@@ -179,11 +182,7 @@ final class ChangeStream {
         try {
             changes.apply(message.get());
         } catch (Halt halt) {
-            commitBefore(halt, stream);
-            if (isKeptBackBy(halt) && !isStop(changes.commitLsn())) {
-                throw new StopAhead(changes.commitLsn(), halt);
-            }
-            throw halt;
+            throw commitBefore(halt, stream);
         }
         return true;
     }
@@ -217,6 +216,8 @@ final class ChangeStream {
     /** Whether transactions or a copy before the one that stops the source wait for the catalog to be judged. */
     private boolean isKeptBackBy(Halt halt) {
         return halt.state() == State.STOPPED
+                && beforeStop.isEmpty()
+                && changes.inTransaction()
                 && changes.mayCommit()
                 && gaps.awaited().isPresent()
                 && (!changes.last().equals(position.last()) || heldCopy().isPresent());
@@ -237,10 +238,11 @@ final class ChangeStream {
         return Optional.of(changes.holdUntil()).filter(lsn -> lsn > position.lsn());
     }
 
-    private void commitBefore(Halt halt, SlotStream stream) throws SQLException {
+    private RuntimeException commitBefore(Halt halt, SlotStream stream) throws SQLException {
         if (halt.state() == State.STOPPED && changes.mayCommit() && !hidden.areAwaited()) {
             commit(stream);
         }
+        return isKeptBackBy(halt) && !isStop(changes.commitLsn()) ? new StopAhead(changes.commitLsn(), halt) : halt;
     }
 
     /** Does nothing if the catalog cannot be judged yet. */

@@ -158,6 +158,12 @@ final class Changes {
                     gaps.truncated(oid, current.transaction());
                 }));
             }
+            case PgOutputMessage.TooLarge(long oid, int bytes) -> {
+                if (isApplying) {
+                    throw MessageLimit.exceeded(bytes, sink.maxRecordBytes());
+                }
+                change(oid, "change", new Tuple(new String[0], new BitSet()), _ -> {});
+            }
             case PgOutputMessage.Aside _ -> {}
         }
     }

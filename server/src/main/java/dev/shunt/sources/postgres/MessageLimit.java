@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.function.UnaryOperator;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -36,12 +37,27 @@ final class MessageLimit extends FilterInputStream {
 
     /** The connection must be idle. The socket that it has by now is past TLS, which a socket factory's would not be. */
     static void impose(Connection connection, long limit) throws SQLException {
+        filter(connection, input -> new MessageLimit(input, limit));
+    }
+
+    /** As {@link #impose}, but a message that is too large ends nothing. See {@link ClippedMessages}. */
+    static void clip(Connection connection, long limit) throws SQLException {
+        filter(connection, input -> new ClippedMessages(input, limit));
+    }
+
+    static Halt exceeded(int length, long limit) {
+        return Halt.stopped(("the server sent a row of %s, and this node takes at most %s. Leave the large column or"
+                        + " row out of the publication, or shorten it, and run shunt reset-source")
+                .formatted(Units.size(length), Units.size(limit)));
+    }
+
+    private static void filter(Connection connection, UnaryOperator<InputStream> filter) throws SQLException {
         try {
             Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
             field.setAccessible(true);
             var stream =
                     (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
-            stream.changeSocket(new LimitedSocket(stream.getSocket(), limit));
+            stream.changeSocket(new LimitedSocket(stream.getSocket(), filter));
         } catch (IOException e) {
             throw new SQLException(e);
         } catch (ReflectiveOperationException e) {
@@ -67,9 +83,7 @@ final class MessageLimit extends FilterInputStream {
             passed = follow(buffer, offset, count);
         }
         if (passed == 0) {
-            throw Halt.stopped(("the server sent a row of %s, and this node takes at most %s. Leave the large column or"
-                            + " row out of the publication, or shorten it, and run shunt reset-source")
-                    .formatted(Units.size(length), Units.size(limit)));
+            throw exceeded(length, limit);
         }
         return passed;
     }
@@ -109,9 +123,9 @@ final class MessageLimit extends FilterInputStream {
         private final Socket socket;
         private final InputStream input;
 
-        LimitedSocket(Socket socket, long limit) throws IOException {
+        LimitedSocket(Socket socket, UnaryOperator<InputStream> filter) throws IOException {
             this.socket = socket;
-            input = new MessageLimit(socket.getInputStream(), limit);
+            input = filter.apply(socket.getInputStream());
         }
 
         @Override

@@ -35,6 +35,11 @@ sealed interface PgOutputMessage {
 
     record Truncate(List<Long> oids) implements PgOutputMessage {}
 
+    /** Stands for a change that {@link ClippedMessages} has left out. The server has no such type. */
+    record TooLarge(long oid, int bytes) implements PgOutputMessage {
+        static final byte TYPE = '!';
+    }
+
     /** Names a type or a transaction's origin. */
     record Aside() implements PgOutputMessage {}
 
@@ -48,6 +53,7 @@ sealed interface PgOutputMessage {
             case 'U' -> update(input);
             case 'D' -> new Delete(oid(input), tuple(input));
             case 'T' -> truncate(input);
+            case TooLarge.TYPE -> new TooLarge(oid(input), input.getInt());
             case 'Y', 'O' -> new Aside();
             default -> throw unknown("message", type);
         };
