@@ -111,7 +111,8 @@ Only so many names are kept, so after a stall that held everything, what the par
 ### What is left
 A partition that was emptied before the source first read it, or read it again from its beginning, does not say when its records were sent. They may have been those of any transaction that had begun by then,
 so a stall in such a one is awaited for a minute only (`DebeziumStallsIT.soIsOneThatWasEmptiedBeforeItWasFirstRead`, expected to fail). `retention.ms` is no bound: records that an operator or `retention.bytes` has removed
-leave the same empty partition, and the source would wait for them for ever.
+leave the same empty partition, and the source would wait for them for ever. Nor does the partition's offset tell how many changes it has had: snapshots and tombstones take offsets that no end counts.
+So a change that was removed and one that has stalled leave the same topics, and no reader can both land the first transaction and hold the second.
 
 ## A stall at the far end of a long backlog
 **How it showed.** The fixes above left this as a known issue. A source that starts, as after a failover or when a table is added, read only the last 32,768 ends. If a partition had stalled at an
