@@ -37,6 +37,8 @@ the view touched 277,000 entries, and with 4,000 it was set aside. It had no wro
 - `JoinOrder` took a join for a lookup if a row finds one partner by way of any tables, also those that were not joined yet. It now goes by the two sides alone (`Dependencies.findsOneRow`).
 - Among joins that are no lookups, it took the tenant for as good a key as any. One on a part of a primary key, whose rest a later join brings, now comes after the others.
 - If the subquery's key can fail, as `code::int` can, its check was over the join without that key, in which the tenant is all that is left. `PendingConditions` now keeps only the rows for which the key fails in that join.
+- A test on a real node still found a product, beside a view that joins two of the same tables on `r.id = p.id + 6`. `SharedDesigns` offered that join as a part that is joined already, though the other view lacks its key.
+  A part must now be joined by keys in the rows that take it (`norBesideAViewThatJoinsTwoOfTheTablesOnAFormula`).
 
 One of the 112 is left, whose join on `(tenant, name)` is on no key. Without statistics, nothing tells which of its two columns is the tenant.
 

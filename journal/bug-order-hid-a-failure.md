@@ -23,15 +23,17 @@ An upgrade adds the check, and a view that has a bad row then fails until that i
 
 **Fix.** `GroupedHazard` groups each side by what the join reads of it. Of an operand of sums, products, quotients and casts (`MonotonicOperand`), a group keeps the least and the greatest value,
 and of a divisor also the two nearest to zero. The key fails for some pair just if it does for those. Any other column that it reads is a further key of the groups.
+A condition on the time is moved to its side first (`TimeFilters`), as its join with the clock went through the pairs too.
 We did not compute the key on a read, as one of a few rows would then hide the failure.
 
 400 drawn views over such joins ran on 4,599 sets of rows with extreme values. They fail just where PostgreSQL does, as before.
 
-**Tests.** `JoinsOnKeysTest.norForTheOrderOfAJoinThatIsComputedOnRead` and `FailingRowsTest.anOrderOverManyPairsFailsJustIfOneDoes`.
+**Tests.** `JoinsOnKeysTest.norForTheOrderOfAJoinThatIsComputedOnRead`, `norIfTheTimePicksTheRowsOfOneSide` and `FailingRowsTest.anOrderOverManyPairsFailsJustIfOneDoes`.
 
 **Cost.** A store of groups for each side. The error shows the key and the extremes of the groups in place of a row.
 
 **Still open**, with `norIfThatOrderIsNoArithmetic`: groups save nothing if both sides have as many as rows. So it is for `(a.x || b.y)::int`, a product of doubles, or a join by an inequality.
+A condition on the time that can fail, reads both sides or stands in an `ON` is still joined with the clock for every pair.
 
 ## The order of a subquery
 **How it showed.** Among the same drawn views. `SELECT count(*) FROM (SELECT id FROM events ORDER BY ref::int) q` answered. So did a view that groups the rows that `opened < now()` picks, and orders the groups so.

@@ -24,6 +24,7 @@ CREATE TABLE parcels (id INT PRIMARY KEY, route INT, code TEXT, tags TEXT[], fir
 CREATE TABLE routes (id INT PRIMARY KEY, depot INT, code TEXT, firm INT);
 CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
 CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
+CREATE TABLE scans (id INT PRIMARY KEY, firm INT, at TIMESTAMPTZ);
 """;
 
     static final List<String> QUERIES = List.of(
@@ -89,6 +90,25 @@ CREATE TABLE bays (firm INT, id INT, name TEXT, PRIMARY KEY (firm, id));
             assertThat(touchedBy(write, query + "ORDER BY " + key) - touchedBy(write, query))
                     .isLessThan(ROWS / 4);
         }
+    }
+
+    @Test
+    void norIfTheTimePicksTheRowsOfOneSide() throws SQLException {
+        String query = "SELECT s.id, r.depot FROM scans s JOIN routes r USING (firm) WHERE s.at < now() ";
+        String write = "scans VALUES (0, 1, '2001-01-01')";
+
+        assertThat(touchedBy(write, query + "ORDER BY s.id + r.depot") - touchedBy(write, query))
+                .isLessThan(ROWS / 2);
+    }
+
+    @Test
+    void norBesideAViewThatJoinsTwoOfTheTablesOnAFormula() throws SQLException {
+        noProductIsStoredOrWorkedThrough("""
+SELECT p.id FROM parcels p JOIN routes r ON r.id = p.id + 6;
+CREATE MATERIALIZED VIEW w AS SELECT p.id, d.name
+FROM parcels p LEFT JOIN LATERAL (SELECT depot FROM routes WHERE id = p.code::int ORDER BY depot LIMIT 1) s ON true
+JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depot
+""");
     }
 
     private static long touchedBy(String insert, String query) throws SQLException {

@@ -131,7 +131,11 @@ public final class ClockedGraph {
         }
         List<Relation> checks = unchecked.contains(view.name()) || !ClockTables.isNeededBy(view.query())
                 ? List.of()
-                : view.checks().stream().map(new ClockJoins(false)::rewrite).toList();
+                : view.checks().stream()
+                        // If the view joins the clock itself, they share its stores.
+                        .map(check -> joined.contains(view.name()) ? check : TimeFilters.lowered(check))
+                        .map(new ClockJoins(false)::rewrite)
+                        .toList();
         return new ViewDefinition(view.name(), view.fields(), view.query(), view.sql(), checks);
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
@@ -125,7 +126,14 @@ final class SharedDesigns {
         }
         return Optional.<Set<Instance>>of(instances)
                 .filter(_ -> instances.size() > 1
-                        && instances.size() < whole.instances().size());
+                        && instances.size() < whole.instances().size()
+                        && isJoinedByKeys(whole, instances));
+    }
+
+    /** The part may have its key in a condition that the whole lacks, and then it would be a product there. */
+    private static boolean isJoinedByKeys(Rows whole, Set<Instance> part) {
+        return part.stream()
+                .anyMatch(first -> !first.isAttachment() && Dependencies.findsOneRow(whole, Set.of(first), part));
     }
 
     private boolean covers(Rows wider, Rows rows) {
