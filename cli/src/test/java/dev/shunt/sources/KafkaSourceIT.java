@@ -34,6 +34,7 @@ class KafkaSourceIT {
             CREATE TABLE growing (id INT PRIMARY KEY);
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
+            CREATE TABLE rounding (id INT PRIMARY KEY, rate NUMERIC(9, 1), fee NUMERIC(7, 1));
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
             CREATE TABLE spanning (id INT PRIMARY KEY);
@@ -136,6 +137,26 @@ class KafkaSourceIT {
         edit("SMALLINT", "INT");
         rig.awaitRows("SELECT sum(amount) FROM narrow", "70004");
         assertThat(rig.status("source").changes()).isEqualTo(3);
+    }
+
+    @Test
+    void wideningAColumnThatHadRoundedValuesReadsTheTopicAgainOrStopsIfItCannot() throws Exception {
+        broker.createTopic("rounding", 1);
+        send("rounding", null, "{\"id\": 1, \"rate\": 1.2345, \"fee\": 1.50}");
+        follow("rounding", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT rate FROM rounding", "1.2");
+        edit("rate NUMERIC(9, 1)", "rate NUMERIC(10, 2)");
+        rig.awaitRows("SELECT rate FROM rounding", "1.23");
+
+        broker.deleteRecordsBefore("rounding", 1);
+        edit("fee NUMERIC(7, 1)", "fee NUMERIC(8, 2)");
+        send("rounding", null, "{\"id\": 2, \"rate\": 2.3456}");
+        rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.23", "2.35");
+
+        edit("rate NUMERIC(10, 2)", "rate NUMERIC(12, 4)");
+        rig.await("source", State.STOPPED, "rounded off their rate");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.2300", "2.3456");
     }
 
     @Test

@@ -45,34 +45,35 @@ final class FieldDecoder {
             return null;
         }
         try {
-            return decode(value, schema, target.columns().get(column).type());
+            return decode(column, value, schema, target.columns().get(column).type());
         } catch (SqlException | IllegalArgumentException | DateTimeException | ArithmeticException e) {
             throw new Unreadable(target.columns().get(column), e.getMessage());
         }
     }
 
-    private Object decode(JsonNode value, JsonNode schema, Type type) {
+    private Object decode(int column, JsonNode value, JsonNode schema, Type type) {
         if (type.kind().isArray() && value.isArray()) {
             return ArrayValue.of(value.valueStream()
-                    .map(element -> element.isNull() ? null : decode(element, schema.path("items"), type.element())));
+                    .map(element ->
+                            element.isNull() ? null : decode(column, element, schema.path("items"), type.element())));
         }
-        return parse(schema.isObject() ? described(value, schema) : undescribed(value, type), type);
+        return parse(column, schema.isObject() ? described(value, schema) : undescribed(value, type), type);
     }
 
     /** For a key that is bare text. */
     Object decodeText(int column, String text) {
         try {
-            return parse(text, target.columns().get(column).type());
-        } catch (SqlException | IllegalArgumentException e) {
+            return parse(column, text, target.columns().get(column).type());
+        } catch (IllegalArgumentException e) {
             throw new Unreadable(target.columns().get(column), e.getMessage());
         }
     }
 
-    private static Object parse(String text, Type type) {
+    private Object parse(int column, String text, Type type) {
         require(
                 text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
                 "it has half of a surrogate pair, which is no character");
-        return ValueText.parseIntoUtc(text, type);
+        return target.parse(column, text, type);
     }
 
     private static String described(JsonNode value, JsonNode schema) {

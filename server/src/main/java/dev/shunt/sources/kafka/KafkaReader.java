@@ -7,6 +7,7 @@ import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.Target;
+import dev.shunt.value.Lists;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,8 +32,8 @@ import org.apache.kafka.common.errors.RetriableException;
 /**
  * One run of a Kafka source. It reads every partition of its topics itself, in no consumer group.
  *
- * <p>After a reset, or when a table has gained a column, a topic is read again from its beginning. That replay is one
- * transaction, up to where the topics ended when it began, so the tables never go back in time.
+ * <p>After a reset, or when a table has gained a column or widened one that had rounded values, a topic is read again from its
+ * beginning. That replay is one transaction, up to where the topics ended when it began, so the tables never go back in time.
  *
  * <p>From the first record that may be part of a transaction, it reads only up to the cuts that a {@link Scout} finds, and
  * commits each as one.
@@ -148,14 +149,22 @@ public final class KafkaReader {
                             + " drop that again, or run shunt reset-source to fill it from the records that are left")
                     .formatted(topic, String.join(", ", added)));
         }
+        List<String> widened = start.next().isEmpty() ? List.of() : sink.widenedColumns(target);
+        if (!widened.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
+            throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot get back what was"
+                            + " rounded off their %s; run shunt reset-source to keep those as they are, and read"
+                            + " the records that are left")
+                    .formatted(topic, String.join(", ", widened)));
+        }
+        List<String> lacking = Lists.concatenate(added, widened);
         Optional<Replay> replay = Optional.empty();
-        if (sink.record().wasReset() || !added.isEmpty()) {
+        if (sink.record().wasReset() || !lacking.isEmpty()) {
             replaying = true;
             Optional<Offsets.Topic> beforeReset = sink.record()
                     .positionBeforeReset()
                     .flatMap(json -> Json.read(json, Offsets.class).named(topic));
             replay = Optional.of(
-                    new Replay(target, start, beforeReset, added, cleanup, hasLostItsBeginning(topic), holes));
+                    new Replay(target, start, beforeReset, lacking, cleanup, hasLostItsBeginning(topic), holes));
             if (sink.record().wasReset()) {
                 // Those that stay so are marked again at the end.
                 sink.forgetStaleRows(target);

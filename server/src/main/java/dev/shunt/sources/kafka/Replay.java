@@ -34,7 +34,7 @@ final class Replay {
     /**
      * @param before how far the old rows had got, which is nowhere after a reset
      * @param beforeReset how far they had got before a reset, if that is known
-     * @param added the columns that the old rows were never given
+     * @param added the columns that the old rows were never given, or only rounded
      */
     Replay(
             Target target,

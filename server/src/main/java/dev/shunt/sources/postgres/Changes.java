@@ -138,7 +138,7 @@ final class Changes {
                 origins.stream()
                         .filter(origin -> origin.oid() == relation.oid())
                         .forEach(origin -> {
-                            tables.put(relation.oid(), match(origin.target(), relation));
+                            tables.put(relation.oid(), match(origin, relation));
                             unusedLayouts.put(relation.oid(), relation.columns());
                         });
             }
@@ -168,14 +168,15 @@ final class Changes {
         }
     }
 
-    private Table match(Target target, PgOutputMessage.Relation relation) {
+    private Table match(Origin origin, PgOutputMessage.Relation relation) {
+        Target target = origin.target();
         List<String> sent = relation.columns();
         Copy copy = start.copyOf(target);
         Optional<String> lost = copy.columns().stream()
                 .filter(column -> target.columnNames().contains(column) && !sent.contains(column))
                 .findFirst();
         return new Table(
-                target, copy.lsn().orElseThrow(), new RowLayout(target, sent), lost, hasKeyOf(target, relation));
+                target, copy.lsn().orElseThrow(), new RowLayout(origin, sent), lost, hasKeyOf(target, relation));
     }
 
     private static boolean hasKeyOf(Target target, PgOutputMessage.Relation relation) {

@@ -137,7 +137,7 @@ final class Copier {
     /** COPY comes a row at a time. A cursor fetches a number of rows at once, and wide ones would exhaust the heap. */
     private void copy(Origin origin, Connection connection, long lsn) throws SQLException {
         Target target = origin.target();
-        var layout = new RowLayout(target, origin.columns());
+        var layout = new RowLayout(origin, origin.columns());
         Set<String> largeColumns = origin.largeColumns(connection);
         CopyOut lines =
                 connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + origin.select() + ") TO STDOUT");

@@ -13,10 +13,18 @@ import java.util.stream.Collectors;
  *
  * @param name as the declaration has it
  * @param columns those that the target has too
+ * @param textKeys the columns of the key that are TEXT or VARCHAR there
  * @param select gives those columns of the rows that the publication covers
  * @param coverage as it was before any snapshot of this run
  */
-record Origin(Target target, long oid, String name, List<String> columns, String select, Coverage coverage) {
+record Origin(
+        Target target,
+        long oid,
+        String name,
+        List<String> columns,
+        Set<String> textKeys,
+        String select,
+        Coverage coverage) {
     /** Of a table's index. A deferrable key will not do: changes come row by row, and for a moment two rows could share it. */
     static final String IS_IDENTITY =
             "indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END";
@@ -38,6 +46,11 @@ record Origin(Target target, long oid, String name, List<String> columns, String
             SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
             JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
             WHERE c.oid = ?::oid AND\s""" + IS_IDENTITY;
+
+    /** CHAR is left out, as its padding tells no two values apart. */
+    private static final String TEXT_COLUMNS = """
+            SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            WHERE attrelid = ?::oid AND typcategory = 'S' AND typoutput <> 'bpcharout'::regproc""";
 
     /** Those that have no log, or whose changes name a row by another key than the table's. */
     private static final String UNFIT_PARTITIONS = """
@@ -72,6 +85,10 @@ record Origin(Target target, long oid, String name, List<String> columns, String
                 oid,
                 name,
                 columns,
+                server.query(TEXT_COLUMNS, table[0]).stream()
+                        .map(column -> column[0])
+                        .filter(target.keyNames()::contains)
+                        .collect(Collectors.toSet()),
                 select,
                 server.catalog().read(oid, name, Coverage.NONE).coverage());
     }

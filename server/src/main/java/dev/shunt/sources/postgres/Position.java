@@ -89,7 +89,7 @@ record Position(
                     ? coverage.hasSameColumnAs(reading.coverage(), column)
                     : coverage.columns().values().stream().allMatch(earlier -> earlier < number)
                             && !reading.defaulted().contains(column)
-                            && target.newRow()[target.columnNames().indexOf(column)] == null;
+                            && !target.hasHadDefault(column);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,8 +104,14 @@ public final class PostgresReader {
         return position.withTables(tables);
     }
 
-    /** The stream brings only rows that change, so a column that has been added here needs another copy if the server has it. */
+    /**
+     * The stream brings only rows that change, so a column that has been added here needs another copy if the server has it. So does
+     * one that had rounded values and has been widened.
+     */
     private static Copy keep(Copy copy, Origin origin, Sink sink) {
+        if (sink.record().inexactColumns().isEmpty()) {
+            origin.target().assumeRounded();
+        }
         List<String> added = sink.addedColumns(origin.target());
         List<String> copied = copy.columns().stream()
                 .filter(column -> origin.target().columnNames().contains(column) && !added.contains(column))
@@ -114,6 +121,8 @@ public final class PostgresReader {
             return kept;
         }
         kept.requireColumnsAmong(origin.columns(), origin.target());
-        return copy.oid() == origin.oid() && copied.containsAll(origin.columns()) ? kept : kept.unfinished();
+        boolean hasAllValues = copied.containsAll(origin.columns())
+                && Collections.disjoint(sink.widenedColumns(origin.target()), origin.columns());
+        return copy.oid() == origin.oid() && hasAllValues ? kept : kept.unfinished();
     }
 }

@@ -19,8 +19,12 @@ final class RowLayout {
     /** For each of the target's columns, its place in a tuple. */
     private final int[] places;
 
-    RowLayout(Target target, List<String> sent) {
-        this.target = target;
+    /** The target's columns that are among {@link Origin#textKeys}. */
+    private final BitSet textKeys = new BitSet();
+
+    RowLayout(Origin origin, List<String> sent) {
+        target = origin.target();
+        origin.textKeys().forEach(name -> textKeys.set(target.columnNames().indexOf(name)));
         this.sent = sent;
         places = target.columnNames().stream().mapToInt(sent::indexOf).toArray();
     }
@@ -29,7 +33,7 @@ final class RowLayout {
         Object[] row = target.newRow();
         for (int column = 0; column < row.length; column++) {
             if (places[column] != ABSENT) {
-                row[column] = target.parse(column, tuple.text(places[column]));
+                row[column] = parse(column, tuple);
             }
         }
         return row;
@@ -58,7 +62,7 @@ final class RowLayout {
         columns.and(before);
         for (int column = 0; column < places.length; column++) {
             try {
-                var _ = places[column] == ABSENT ? null : target.parse(column, tuple.text(places[column]));
+                var _ = places[column] == ABSENT ? null : parse(column, tuple);
             } catch (Unreadable _) {
                 columns.set(column);
             }
@@ -88,7 +92,7 @@ final class RowLayout {
         try {
             for (int column = 0; column < places.length; column++) {
                 if (places[column] != ABSENT && largeColumns.contains(sent.get(places[column]))) {
-                    row[column] = target.parse(column, tuple.text(places[column]));
+                    row[column] = parse(column, tuple);
                 }
             }
             return !Arrays.equals(target.upsert(row).row(), target.upsert(old).row());
@@ -101,7 +105,7 @@ final class RowLayout {
     Object[] key(Tuple tuple) {
         var row = new Object[places.length];
         for (int column : target.keyColumns()) {
-            row[column] = places[column] == ABSENT ? null : target.parse(column, tuple.text(places[column]));
+            row[column] = places[column] == ABSENT ? null : parse(column, tuple);
         }
         return row;
     }
@@ -117,5 +121,10 @@ final class RowLayout {
             }
         }
         return record.toString();
+    }
+
+    private Object parse(int column, Tuple tuple) {
+        String text = tuple.text(places[column]);
+        return textKeys.get(column) ? target.parseTextKey(column, text) : target.parse(column, text);
     }
 }

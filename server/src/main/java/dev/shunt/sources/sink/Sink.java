@@ -86,8 +86,8 @@ public final class Sink implements AutoCloseable {
             throw Halt.stopped(
                     "the graph has no table %s; if it was renamed, rename it in shunt.toml and apply".formatted(name));
         }
-        return targets.computeIfAbsent(
-                name, _ -> withSameNames(new Target(catalog.tables().get(name))));
+        Catalog.Writable table = catalog.tables().get(name);
+        return targets.computeIfAbsent(name, _ -> withSameNames(new Target(table, record().inexactColumnsOf(table))));
     }
 
     /** Columns match by name, so one that was renamed here would lose its value in each row that is next written. */
@@ -111,6 +111,11 @@ public final class Sink implements AutoCloseable {
                 .filter(slot -> !before.containsKey(slot))
                 .map(now::get)
                 .toList();
+    }
+
+    /** The columns that, since the last commit, have got a type which keeps more of the values that they had rounded. */
+    public List<String> widenedColumns(Target target) {
+        return target.widenedSince(record().inexactColumnsOf(target.table()));
     }
 
     public void add(RowChange change) {

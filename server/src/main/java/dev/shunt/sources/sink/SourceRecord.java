@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
  * @param staleRows a release that does not know it skips it
  * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
+ * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may. A release that does not know it leaves it out
  */
 public record SourceRecord(
         long revision,
@@ -36,7 +37,8 @@ public record SourceRecord(
         Map<Integer, Map<Integer, String>> columnNames,
         long currentAtMillis,
         @Since(2) Optional<StaleRows> staleRows,
-        @Since(3) Optional<String> positionBeforeReset) {
+        @Since(3) Optional<String> positionBeforeReset,
+        @Since(3) Optional<Map<Integer, InexactColumns>> inexactColumns) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
@@ -53,7 +55,8 @@ public record SourceRecord(
                 Map.of(),
                 System.currentTimeMillis(),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                Optional.of(Map.of()));
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -72,7 +75,8 @@ public record SourceRecord(
                 columnNames,
                 currentAtMillis,
                 staleRows,
-                positionBeforeReset);
+                positionBeforeReset,
+                inexactColumns);
     }
 
     public SourceRecord remove() {
@@ -87,7 +91,8 @@ public record SourceRecord(
                 columnNames,
                 currentAtMillis,
                 staleRows,
-                positionBeforeReset);
+                positionBeforeReset,
+                inexactColumns);
     }
 
     public SourceRecord reset() {
@@ -102,7 +107,8 @@ public record SourceRecord(
                 Map.of(),
                 currentAtMillis,
                 staleRows.flatMap(StaleRows::lost),
-                position.or(() -> positionBeforeReset));
+                position.or(() -> positionBeforeReset),
+                inexactColumns);
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
@@ -118,7 +124,8 @@ public record SourceRecord(
                 columnNames,
                 currentAtMillis,
                 staleRows,
-                positionBeforeReset);
+                positionBeforeReset,
+                inexactColumns);
     }
 
     /** The same, with all else put in those terms. {@code tables} has them by their ids in the cluster that was saved. */
@@ -142,7 +149,8 @@ public record SourceRecord(
                 names,
                 currentAtMillis,
                 staleRows.map(stale -> stale.renumber(ids)),
-                positionBeforeReset);
+                positionBeforeReset,
+                inexactColumns.map(byTable -> Target.renumber(byTable, ids)));
     }
 
     /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
@@ -159,6 +167,10 @@ public record SourceRecord(
         return names;
     }
 
+    InexactColumns inexactColumnsOf(Catalog.Writable table) {
+        return inexactColumns.orElse(Map.of()).getOrDefault(table.store().id().number(), InexactColumns.NONE);
+    }
+
     SourceRecord currentAt(long millis) {
         return new SourceRecord(
                 revision,
@@ -171,7 +183,8 @@ public record SourceRecord(
                 columnNames,
                 millis,
                 staleRows,
-                positionBeforeReset);
+                positionBeforeReset,
+                inexactColumns);
     }
 
     SourceRecord advance(
@@ -189,6 +202,7 @@ public record SourceRecord(
                                 Target::id, target -> target.table().namesByFirstSlot())),
                 currentAtMillis,
                 Optional.of(stale).filter(_ -> !stale.keys().isEmpty()),
-                Optional.empty());
+                Optional.empty(),
+                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns))));
     }
 }

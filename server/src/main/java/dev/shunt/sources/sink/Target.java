@@ -9,9 +9,13 @@ import dev.shunt.session.write.RowEncoder;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** A table that a source writes. Rows are in the order of its columns. What does not fit is {@link Unreadable}. */
@@ -19,12 +23,31 @@ public final class Target {
     private final Catalog.Writable table;
     private final RowEncoder encoder;
     private final Object[] defaults;
+    /** See {@link InexactColumns#rounded}. */
+    private final Map<String, Integer> rounded = new TreeMap<>();
+    /** See {@link InexactColumns#defaulted}. */
+    private final Set<String> defaulted = new TreeSet<>();
 
     public Target(Catalog.Writable table) {
+        this(table, InexactColumns.NONE);
+    }
+
+    /** It forgets the columns that were {@link #widenedSince}, as the reader brings their values again. */
+    Target(Catalog.Writable table, InexactColumns before) {
         this.table = table;
         encoder = new RowEncoder(table);
         defaults =
                 columns().stream().map(column -> column.defaultValue().value()).toArray();
+        rounded.putAll(before.rounded());
+        rounded.keySet().retainAll(columnNames());
+        widenedSince(before).forEach(rounded::remove);
+        table.namesByFirstSlot().forEach((slot, name) -> {
+            if (before.defaulted().contains(name)
+                    || defaults[columnNames().indexOf(name)] != null
+                    || table.store().missingValues().get(slot).value() != null) {
+                defaulted.add(name);
+            }
+        });
     }
 
     public String name() {
@@ -69,13 +92,76 @@ public final class Target {
         return defaults.clone();
     }
 
+    /** Whether rows for which the origin had no such column may have something other than NULL in it. */
+    public boolean hasHadDefault(String column) {
+        return defaulted.contains(column);
+    }
+
     /** From PostgreSQL's text, or null. */
     public Object parse(int column, String text) {
+        return parse(column, text, columns().get(column).type());
+    }
+
+    /** The type is the column's, or that of its elements. A key is never rounded, as two rows could then become one. */
+    public Object parse(int column, String text, Type type) {
+        ColumnDefinition definition = columns().get(column);
+        Object value;
         try {
-            return ValueText.parseIntoUtc(text, columns().get(column).type());
+            value = ValueText.parseIntoUtc(text, type);
         } catch (SqlException e) {
-            throw new Unreadable(columns().get(column), e.getMessage());
+            throw new Unreadable(definition, e.getMessage());
         }
+        if (value == null) {
+            return null;
+        } else if (keyColumns().contains(column)) {
+            if (Exactness.isLossy(text, value, type)) {
+                throw inexactKey(definition, text, value);
+            }
+        } else if (!rounded.containsKey(definition.name()) && Exactness.isRounded(text, value, type)) {
+            rounded.put(definition.name(), Exactness.resolution(type));
+        }
+        return value;
+    }
+
+    /** For a column of the key that is text at the origin, where each way to write a value is another key. */
+    public Object parseTextKey(int column, String text) {
+        Object value = parse(column, text);
+        if (value != null
+                && !Exactness.isUsualSpelling(text, value, columns().get(column).type())) {
+            throw inexactKey(columns().get(column), text, value);
+        }
+        return value;
+    }
+
+    /** For rows of which it is not known. It leaves out texts, which can have lost only spaces, and are often widened. */
+    public void assumeRounded() {
+        for (ColumnDefinition column : columns()) {
+            if (Exactness.canRound(column.type())
+                    && !column.type().kind().element().textual()) {
+                rounded.put(column.name(), Exactness.resolution(column.type()));
+            }
+        }
+    }
+
+    InexactColumns inexactColumns() {
+        return new InexactColumns(new TreeMap<>(rounded), new TreeSet<>(defaulted));
+    }
+
+    /** The columns that would now keep more of the values that they had rounded. */
+    List<String> widenedSince(InexactColumns before) {
+        return columns().stream()
+                .filter(column -> before.rounded().containsKey(column.name())
+                        && before.rounded().get(column.name()) < Exactness.resolution(column.type()))
+                .map(ColumnDefinition::name)
+                .toList();
+    }
+
+    private static Unreadable inexactKey(ColumnDefinition column, String text, Object value) {
+        return new Unreadable(
+                column,
+                ("the key \"%s\" would become \"%s\", which may be another row's;"
+                                + " the table's key needs a type that keeps it as it is")
+                        .formatted(text, ValueText.format(value)));
     }
 
     public RowChange upsert(Object[] row) {

@@ -175,6 +175,21 @@ class RecordDecoderTest {
         assertThat(value(decoder, change("\"\\ud83d\\ude00\""))).isEqualTo(Character.toString(0x1F600));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INT       | "7"                                    | "007"
+            DATE      | "2024-01-01T00:00:00+01:00"            | "2024-01-01T10:00:00Z"
+            TIMESTAMP | "2024-01-01T10:00:00.123456000+01:00"  | "2024-01-01T10:00:00.123456001Z"
+            DOUBLE    | 9007199254740992                       | 9007199254740993
+            """)
+    void aKeyThatCouldBecomeAnothersIsUnreadable(Type.Kind kind, String exact, String inexact) {
+        RecordDecoder decoder = decoder(Format.JSON, Type.of(kind), Type.INT, null, null);
+        assertThat(value(decoder, "{\"v\":1,\"id\":" + exact + "}")).isEqualTo("1");
+        assertThatThrownBy(() -> value(decoder, "{\"v\":1,\"id\":" + inexact + "}"))
+                .isInstanceOf(Unreadable.class);
+        assertThatThrownBy(() -> decoder.decode(inexact.getBytes(UTF_8), null)).isInstanceOf(Unreadable.class);
+    }
+
     private static String change(String json) {
         return "{\"before\":null,\"after\":{\"id\":1,\"v\":" + json + "},\"op\":\"c\"}";
     }
@@ -191,10 +206,14 @@ class RecordDecoderTest {
 
     /** For a table {@code (id INT PRIMARY KEY, v type)}. A null setting is not set. */
     private static RecordDecoder decoder(Format format, Type type, Decimals decimals, Timestamps timestamps) {
+        return decoder(format, Type.INT, type, decimals, timestamps);
+    }
+
+    private static RecordDecoder decoder(Format format, Type key, Type type, Decimals decimals, Timestamps timestamps) {
         List<Expression.Constant> nulls =
-                List.of(new Expression.Constant(null, Type.INT), new Expression.Constant(null, type));
+                List.of(new Expression.Constant(null, key), new Expression.Constant(null, type));
         List<ColumnDefinition> columns = List.of(
-                new ColumnDefinition("id", Type.INT, true, nulls.get(0)),
+                new ColumnDefinition("id", key, true, nulls.get(0)),
                 new ColumnDefinition("v", type, false, nulls.get(1)));
         var table = new Catalog.Writable(
                 new TableDefinition("t", columns, List.of(0)),
