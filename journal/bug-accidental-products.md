@@ -45,6 +45,6 @@ One of the 112 is left, whose join on `(tenant, name)` is on no key. Without sta
 **Tests.** `JoinsOnKeysTest.norWhereAPartOfTheKeyComesFromALateralSubquery` and `norWhereItComesFromAnInnerJoin`. No golden plan has changed.
 
 **Cost.** The planner's version is now 2, so a coordinator [plans the live text again](bug-one-failure-hid-another.md#plans-of-earlier-builds-stay) after an upgrade, and builds the checks that differ.
-The views that version 1 has planned have right rows, and are read meanwhile (`SemanticsTest.oneOfTheFirstPlannerIsNotSetAsideForThat`).
+The views that version 1 has planned have right rows, and are read meanwhile (`SemanticsTest.oneOfTheFirstPlannerIsReadUntilThen`).
 Only at feature level 1, or if the coordinator is lost before they are replaced, are they withheld unless their form proves that.
 A live view may keep the order of joins that it has, as no other is cheaper to build. Drop and create one that stores such a product.

@@ -128,21 +128,21 @@ class SemanticsTest {
     }
 
     @Test
-    void oneOfTheFirstPlannerIsNotSetAsideForThat() {
+    void oneOfTheFirstPlannerIsReadUntilThen() {
         var rehearsal = new Rehearsal(1);
-        var setAside = new ArrayList<SetAside>();
-        var hasBegun = new AtomicBoolean();
+        SimulatedCluster cluster = rehearsal.cluster;
+        GraphVersion right = addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", rehearsal);
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.AdoptSemantics(OWN.withFirstPlanner())));
+        rehearsal.world.runFor(Duration.ofSeconds(1));
 
-        assertIsPlannedAgain(rehearsal, OWN.withFirstPlanner(), step -> {
-            hasBegun.compareAndSet(false, step.equals(new Step.AdoptSemantics(OWN.withFirstPlanner())));
-            if (hasBegun.get()) {
-                setAside.addAll(rehearsal.cluster.state().published().setAside());
-            }
-            return false;
-        });
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
 
-        assertThat(hasBegun).isTrue();
-        assertThat(setAside).isEmpty();
+        Pinned first = pin(rehearsal);
+        assertThat(first.frontier().publication().version()).isEqualTo(right.number());
+        assertThat(unreadableIn(first)).isEmpty();
+        rehearsal.world.runFor(Duration.ofSeconds(20));
+        assertThat(pin(rehearsal).catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
     }
 
     @Test

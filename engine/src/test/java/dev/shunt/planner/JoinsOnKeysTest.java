@@ -95,10 +95,10 @@ CREATE TABLE scans (id INT PRIMARY KEY, firm INT, at TIMESTAMPTZ);
     @Test
     void norIfTheTimePicksTheRowsOfOneSide() throws SQLException {
         String query = "SELECT s.id, r.depot FROM scans s JOIN routes r USING (firm) WHERE s.at < now() ";
-        String write = "scans VALUES (0, 1, '2001-01-01')";
+        String write = "routes VALUES (0, 0, '0', 1)";
 
         assertThat(touchedBy(write, query + "ORDER BY s.id + r.depot") - touchedBy(write, query))
-                .isLessThan(ROWS / 2);
+                .isLessThan(ROWS / 4);
     }
 
     @Test
@@ -114,6 +114,7 @@ JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depo
     private static long touchedBy(String insert, String query) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
+            rig.mirror("INSERT INTO scans SELECT id, firm, '2001-01-01' FROM parcels");
             long before = rig.entriesTouched();
             rig.mirror("INSERT INTO " + insert);
             return rig.entriesTouched() - before;
