@@ -16,9 +16,13 @@ The ledger had come to end a swap on an interim epoch, and entries and snapshots
 
 [A level is now closed](../CONTRIBUTING.md#changing-a-format) once it is on `main`.
 
-**Test.** `SecondLevelTest`, whose cases all fail if those things are allowed at level 2.
+**What the fix missed.** Its tester took the upgrade back during the load. The old release restored a snapshot in which the swap had ended, proposed the next, and the ledgers parted again.
+So no snapshot is taken while the ledger is ahead (`LogApplier.allowsSnapshot`).
+
+**Test.** `SecondLevelTest`, whose cases all fail if those things are allowed at level 2, and `RatisLogTest.aSnapshotWaitsUntilTheApplierAllowsIt`.
 
 **Cost.** A cluster at level 2 needs `upgrade --finish`. Until then it has the waits of `1c158207` again: a second migration, or a write of a `COPY`'s key, waits for the end of a large load.
+After a migration during such a load the log is not trimmed until the load ends.
 
 ## What no fix can reach
 A coordinator of `2bf98133` still does these things beside nodes of `1c158207`, and level 2 had also changed before `1c158207`. Upgrade from an earlier build of level 2 with all nodes stopped.

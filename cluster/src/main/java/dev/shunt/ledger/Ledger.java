@@ -615,6 +615,12 @@ public final class Ledger implements LogApplier {
                         WritePart::fingerprint, table -> table.store().id()));
     }
 
+    /** An older node that restored it would be ahead of those that had applied the log, and not know. */
+    @Override
+    public boolean allowsSnapshot() {
+        return !isAheadOfOlderNodes();
+    }
+
     @Override
     public synchronized Snapshot snapshot() {
         var saved = new Saved(

@@ -76,7 +76,9 @@ class SecondLevelTest implements Observer {
         copyNotes();
 
         assertThat(await(cluster.operator.follow(regroup(OPTIONS))).phase()).isEqualTo(Phase.DONE);
+        assertThat(cluster.log.witness().allowsSnapshot()).isFalse();
         assertThat(await(cluster.operator.migrate(GRAPH)).orElseThrow().phase()).isEqualTo(Phase.DONE);
+        assertThat(cluster.log.witness().allowsSnapshot()).isTrue();
     }
 
     @Test
