@@ -255,6 +255,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)
 - [A source merged rows whose keys it had rounded](bug-source-merges-keys.md)
 - [A source kept rounded values in a widened column, and a default that had been dropped](bug-source-keeps-rounded-values.md)
+- [A Kafka source kept a row whose key was updated, and misread three small things](bug-kafka-misreads-records.md)
 - [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
 - [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)

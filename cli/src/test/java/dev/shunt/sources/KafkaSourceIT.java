@@ -35,6 +35,7 @@ class KafkaSourceIT {
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             CREATE TABLE rounding (id INT PRIMARY KEY, rate NUMERIC(9, 1), fee NUMERIC(7, 1));
+            CREATE TABLE rekeyed (id INT PRIMARY KEY, remark TEXT);
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
             CREATE TABLE spanning (id INT PRIMARY KEY);
@@ -122,6 +123,34 @@ class KafkaSourceIT {
         send("captured", "{\"id\":1}", """
                 {"op":"u","after":{"id":1,"name":"__debezium_unavailable_value","price":"2"}}""");
         rig.awaitRows("SELECT * FROM captured", "1 large 2.00");
+    }
+
+    @Test
+    void anUpdateThatChangesTheKeyMovesItsRowAndNoOther() throws Exception {
+        broker.createTopic("rekeyed", 1);
+        for (String change : """
+                {"op":"c","after":{"id":0,"remark":"zero"}}
+                {"op":"c","after":{"id":1,"remark":"large"}}
+                {"op":"c","after":{"id":3,"remark":"three"}}
+                {"op":"u","before":{"id":1},"after":{"id":2,"remark":"__debezium_unavailable_value"}}
+                {"op":"u","before":{"id":1},"after":{"id":2,"remark":"__debezium_unavailable_value"}}
+                {"op":"c","after":{"id":1,"remark":"new"}}
+                {"op":"u","before":{"id":0,"remark":"","serial":8},"after":{"id":3,"remark":"a","serial":8}}
+                {"op":"u","before":{"id":0,"remark":"a"},"after":{"id":3,"remark":"b"}}
+                {"op":"u","before":{"id":null},"after":{"id":3,"remark":"c"}}
+                """.lines().toList()) {
+            send("rekeyed", "key", change);
+        }
+        follow("rekeyed", Format.DEBEZIUM, Optional.empty());
+        rig.awaitRows("SELECT * FROM rekeyed ORDER BY id", "0 zero", "1 new", "2 large", "3 c");
+
+        send("rekeyed", "key", """
+                {"op":"u","before":{"id":0,"remark":"zero"},"after":{"id":4,"remark":"four"}}""");
+        rig.awaitRows("SELECT * FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
+
+        edit("remark TEXT", "remark TEXT, serial INT");
+        rig.await("source", State.STREAMING, "");
+        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
     }
 
     @Test

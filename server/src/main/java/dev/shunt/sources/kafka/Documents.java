@@ -49,18 +49,31 @@ final class Documents {
                 && bytes[bytes.length - 1] == '}'
                 && Arrays.equals(opening, 0, start, bytes, 0, start)) {
             try {
-                return new Document(schema, WHOLE.readValue(bytes, start, bytes.length - 1 - start));
+                return new Document(schema, read(bytes, start, bytes.length - 1 - start));
             } catch (JsonProcessingException _) {
                 // More may follow the payload. Parsing the whole will tell.
             }
         }
-        JsonNode whole = WHOLE.readValue(bytes);
-        if (whole.size() != 2 || !whole.has("schema") || !whole.has("payload")) {
+        JsonNode whole = read(bytes, 0, bytes.length);
+        if (whole.size() != 2 || !isSchema(whole.path("schema")) || !whole.has("payload")) {
             return new Document(MissingNode.getInstance(), whole);
         }
         schema = whole.get("schema");
         opening = opening(bytes);
         return new Document(schema, whole.get("payload"));
+    }
+
+    private static JsonNode read(byte[] bytes, int start, int length) throws IOException {
+        try (var parser = new LiteralNumbers(WHOLE.createParser(bytes, start, length))) {
+            return WHOLE.readValue(parser);
+        }
+    }
+
+    /** A row may have two columns of those names too. */
+    private static boolean isSchema(JsonNode schema) {
+        return schema.isNull()
+                || (schema.isObject()
+                        && (schema.isEmpty() || schema.path("type").isTextual()));
     }
 
     /** Empty unless the payload comes second and last, as it does from Kafka Connect. */

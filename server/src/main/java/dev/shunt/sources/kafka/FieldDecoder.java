@@ -1,6 +1,8 @@
 package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -21,7 +23,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /**
  * Reads a JSON value for a column. Debezium's encodings are first turned into PostgreSQL's text, so ranges, rounding and
@@ -30,6 +34,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class FieldDecoder {
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyyy-MM-dd", Locale.ROOT);
+    private static final Pattern COUNT = Pattern.compile("-?\\d{1,19}");
+    private static final Set<Type.Kind> COUNTED =
+            Set.of(Type.Kind.DATE, Type.Kind.TIME, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
 
     private final SourceSpec.Kafka spec;
     private final Target target;
@@ -57,13 +64,22 @@ final class FieldDecoder {
                     .map(element ->
                             element.isNull() ? null : decode(column, element, schema.path("items"), type.element())));
         }
+        if (type.kind().number() && value.isBigDecimal()) {
+            return parse(column, LiteralNumbers.usualText(value.decimalValue()), type);
+        }
         return parse(column, schema.isObject() ? described(value, schema) : undescribed(value, type), type);
     }
 
-    /** For a key that is bare text. */
+    /** For a key that is bare text. Digits that spell no date or time are a count, as they are in a value. */
     Object decodeText(int column, String text) {
         try {
             return parse(column, text, target.columns().get(column).type());
+        } catch (Unreadable why) {
+            if (COUNTED.contains(target.columns().get(column).type().kind())
+                    && COUNT.matcher(text).matches()) {
+                return decode(column, new BigIntegerNode(new BigInteger(text)), MissingNode.getInstance());
+            }
+            throw why;
         } catch (IllegalArgumentException e) {
             throw new Unreadable(target.columns().get(column), e.getMessage());
         }

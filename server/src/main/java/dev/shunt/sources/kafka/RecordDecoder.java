@@ -44,7 +44,8 @@ final class RecordDecoder {
             throw new Unreadable("it updates a row, but " + target.name() + " has no key to find it by");
         }
         return switch (operation) {
-            case "c", "r", "u" -> upsert(part(document, "after"));
+            case "c", "r" -> upsert(part(document, "after"));
+            case "u" -> update(part(document, "before"), part(document, "after"), key != null);
             case "d" ->
                 new Effect.Delete(
                         document.payload().hasNonNull("before") ? keyIn(part(document, "before")) : keyOf(key));
@@ -69,7 +70,42 @@ final class RecordDecoder {
         return keyOf(key);
     }
 
-    private Effect upsert(Document record) {
+    /**
+     * Debezium sends a deletion and an insertion if its own key changes, but the table's may be another. Unless the origin logs whole
+     * rows, {@code before} has only the replica identity, and NULL, zero or the default for the rest. One without a key does log them.
+     */
+    private Effect update(Document before, Document after, boolean hasRecordKey) {
+        Effect.Upsert upsert = upsert(after);
+        List<String> changed = target.keyNames().stream()
+                .filter(name ->
+                        !before.payload().path(name).equals(after.payload().path(name)))
+                .toList();
+        if (changed.isEmpty() || !changed.stream().allMatch(before.payload()::hasNonNull)) {
+            return upsert;
+        }
+        try {
+            Object[] from = upsert.row().clone();
+            for (String name : changed) {
+                Document field = part(before, name);
+                from[names.indexOf(name)] = fields.decode(names.indexOf(name), field.payload(), field.schema());
+            }
+            if (Arrays.equals(
+                    target.delete(from).key(), target.delete(upsert.row()).key())) {
+                return upsert;
+            } else if (!hasRecordKey
+                    || changed.stream().noneMatch(name -> Placeholders.mayBeFiller(part(before, name)))) {
+                return new Effect.Move(from, false, upsert);
+            }
+            return names.stream().allMatch(name -> Placeholders.mayBeFiller(part(before, name)))
+                    ? upsert
+                    : new Effect.Move(upsert(before).row(), true, upsert);
+        } catch (Unreadable _) {
+            // The table has no such row.
+            return upsert;
+        }
+    }
+
+    private Effect.Upsert upsert(Document record) {
         if (!record.payload().isObject()) {
             throw new Unreadable("its row is not a JSON object");
         }

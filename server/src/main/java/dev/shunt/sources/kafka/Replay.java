@@ -67,9 +67,9 @@ final class Replay {
     }
 
     /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
-    Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Sink sink) {
-        Object[] row = upsert.row();
-        Optional<String> lacking = upsert.unchanged().stream()
+    Optional<Object[]> rowBefore(
+            ConsumerRecord<byte[], byte[]> record, Object[] row, List<Integer> unchanged, Sink sink) {
+        Optional<String> lacking = unchanged.stream()
                 .map(target.columnNames()::get)
                 .filter(added::contains)
                 .findFirst();
@@ -98,6 +98,11 @@ final class Replay {
             holes.requireNoneReplacedBy(record);
         }
         return Optional.of(current);
+    }
+
+    /** Whether the row that a record gives another key is to be found under that, as an old row of its first key is another's. */
+    boolean hasMoved(ConsumerRecord<?, ?> record, Object[] from, Sink sink) {
+        return hadLanded(record) && (compacted || !sink.hasWritten(target, from));
     }
 
     /** Later changes may not take a value from the old rows either, until the origin has sent those whole. */

@@ -5,6 +5,7 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,23 +221,49 @@ final class TopicProgress {
         leaderEpoch.ifPresent(epoch -> leaderEpochs.put(partition, epoch));
     }
 
-    private Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Sink sink) {
+    /** {@code keyRow} has the key of the row from which the values that the record leaves out are taken. */
+    private Optional<Object[]> rowBefore(
+            ConsumerRecord<byte[], byte[]> record, Object[] keyRow, List<Integer> unchanged, Sink sink) {
         if (replay.isPresent()) {
-            return replay.get().rowBefore(record, upsert, sink);
+            return replay.get().rowBefore(record, keyRow, unchanged, sink);
         }
-        Object[] row = sink.current(target, upsert.row());
+        Object[] row = sink.current(target, keyRow);
         holes.requireNoneReplacedBy(record);
         return Optional.of(row);
     }
 
+    private void upsert(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] keyBefore, Sink sink) {
+        if (upsert.unchanged().isEmpty()) {
+            sink.add(target.upsert(upsert.row()));
+            return;
+        }
+        rowBefore(record, keyBefore, upsert.unchanged(), sink).ifPresent(old -> {
+            upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
+            sink.add(target.upsert(upsert.row()));
+        });
+    }
+
+    /** A record that is sent or read again finds its row under the new key already. */
+    private void move(ConsumerRecord<byte[], byte[]> record, Effect.Move move, Sink sink) {
+        if (move.isInDoubt()
+                && sink.latestRow(target, move.from())
+                        .filter(row -> Arrays.equals(row, move.from()))
+                        .isEmpty()) {
+            upsert(record, move.to(), move.to().row(), sink);
+            return;
+        }
+        boolean takesFromOldKey = !move.to().unchanged().isEmpty()
+                && replay.filter(again -> again.hasMoved(record, move.from(), sink))
+                        .isEmpty()
+                && sink.latestRow(target, move.from()).isPresent();
+        upsert(record, move.to(), takesFromOldKey ? move.from() : move.to().row(), sink);
+        sink.add(target.delete(move.from()));
+    }
+
     private void apply(ConsumerRecord<byte[], byte[]> record, Effect effect, Sink sink) {
         switch (effect) {
-            case Effect.Upsert upsert when upsert.unchanged().isEmpty() -> sink.add(target.upsert(upsert.row()));
-            case Effect.Upsert upsert ->
-                rowBefore(record, upsert, sink).ifPresent(old -> {
-                    upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
-                    sink.add(target.upsert(upsert.row()));
-                });
+            case Effect.Upsert upsert -> upsert(record, upsert, upsert.row(), sink);
+            case Effect.Move move -> move(record, move, sink);
             case Effect.Delete delete -> sink.add(target.delete(delete.key()));
             case Effect.Truncate _ -> {
                 if (next.size() > 1) {

@@ -190,6 +190,37 @@ class RecordDecoderTest {
         assertThatThrownBy(() -> decoder.decode(inexact.getBytes(UTF_8), null)).isInstanceOf(Unreadable.class);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TEXT   | 0.00000012                   | 0.00000012
+            TEXT   | 1e2                          | 1e2
+            JSON   | {"a":[0.00000012,1.2E-7,-1]} | {"a":[0.00000012,1.2E-7,-1]}
+            BIGINT | 1.2345678E7                  | 12345678
+            """)
+    void aNumberInATextIsAsItWasWritten(Type.Kind kind, String json, String expected) {
+        assertThat(value(decoder(Format.JSON, Type.of(kind), null, null), "{\"v\":" + json + "}"))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"a\"", "{\"version\":1}"})
+    void aRowOfASchemaAndAPayloadIsNoWrapper(String schema) {
+        String row = "{\"schema\":" + schema + ",\"payload\":{\"id\":2}}";
+        assertThat(new Documents().parse(row.getBytes(UTF_8)).payload()).hasToString(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DATE      | 19723         | 2024-01-01
+            DATE      | 20240101      | 2024-01-01
+            TIMESTAMP | 1704067200000 | 2024-01-01 00:00:00
+            """)
+    void aTombstonesKeyMayBeACount(Type.Kind kind, String key, String expected) {
+        var delete = (Effect.Delete) decoder(Format.JSON, Type.of(kind), Type.INT, null, Timestamps.MILLIS)
+                .decode(key.getBytes(UTF_8), null);
+        assertThat(ValueText.format(delete.key()[0])).isEqualTo(expected);
+    }
+
     private static String change(String json) {
         return "{\"before\":null,\"after\":{\"id\":1,\"v\":" + json + "},\"op\":\"c\"}";
     }
