@@ -30,7 +30,10 @@ final class MissingShards {
         }
         if (!uncopied.isEmpty()) {
             sentences.add("No node that is up has a current copy of %d of the shards.".formatted(uncopied.size()));
-            sentences.add(absent.isEmpty() ? "Restore from a backup." : "Waiting for one of the nodes " + absent + ".");
+            sentences.add(
+                    absent.isEmpty()
+                            ? "If a node's disk is full, make room, and its copies count again. If none is, and this lasts, restore from a backup."
+                            : "Waiting for one of the nodes " + absent + ".");
         }
         return String.join(" ", sentences);
     }

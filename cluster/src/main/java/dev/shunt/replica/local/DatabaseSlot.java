@@ -31,6 +31,8 @@ final class DatabaseSlot {
     private final Runnable onDamage;
     /** Null while there is none, or it could not be opened. */
     private ShardDatabase database;
+    /** Whether the last attempt to open it failed for a reason that may pass, such as a full disk. */
+    private boolean openingFailed;
     /** Belongs to one opening, so that a late report cannot condemn the database that came after. */
     private volatile AtomicBoolean damaged = new AtomicBoolean();
 
@@ -43,6 +45,11 @@ final class DatabaseSlot {
 
     boolean isDamaged() {
         return damaged.get();
+    }
+
+    /** Whether there may be a sound database on disk that could not be opened. It holds nothing until it is. */
+    boolean awaitsOpening() {
+        return openingFailed && database == null && !isDamaged();
     }
 
     CheckpointId checkpoint() {
@@ -63,6 +70,12 @@ final class DatabaseSlot {
     }
 
     private void open(boolean verify) throws IOException {
+        openingFailed = true;
+        openNewest(verify);
+        openingFailed = false;
+    }
+
+    private void openNewest(boolean verify) throws IOException {
         List<Path> found = onDisk();
         if (found.isEmpty()) {
             return;

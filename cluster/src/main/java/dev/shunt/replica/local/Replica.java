@@ -11,6 +11,7 @@ import dev.shunt.storage.state.LeaderState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -32,6 +33,8 @@ public final class Replica {
     /** An hour's worth. A copy that takes longer must be made again. */
     private static final int KEPT_DURING_REPAIR = 2000;
 
+    private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
+
     private final Path folder;
     private final Resources resources;
     private final DatabaseSlot slot;
@@ -51,6 +54,7 @@ public final class Replica {
 
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private boolean closed;
+    private boolean reopening;
 
     public Replica(Path folder, Resources resources) {
         this.folder = folder;
@@ -360,6 +364,21 @@ public final class Replica {
         }
         holdings = currentHoldings();
         present = Files.exists(folder);
+        if (slot.awaitsOpening() && !closed && !reopening) {
+            reopenLater();
+        }
+    }
+
+    /** Nobody asks anything of a replica that holds nothing, so if all of a shard's are closed, nothing else would open them. */
+    private void reopenLater() {
+        reopening = true;
+        var _ = resources.submit(() -> {
+            Thread.sleep(REOPEN_INTERVAL);
+            return run(() -> {
+                reopening = false;
+                slot.open();
+            });
+        });
     }
 
     private boolean hasDamage() {

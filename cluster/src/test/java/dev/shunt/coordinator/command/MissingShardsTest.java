@@ -22,6 +22,12 @@ class MissingShardsTest {
     }
 
     @Test
+    void aFullDiskIsRuledOutBeforeARestoreIsAdvised() {
+        assertThat(MissingShards.explain(List.of(LACKING), Map.of(), List.of()))
+                .containsSubsequence("disk is full", "make room", "restore from a backup");
+    }
+
+    @Test
     void oneOfAnotherShardIsNoHelp() {
         assertThat(MissingShards.explain(List.of(LACKING), Map.of(new NodeId(6), Set.of(OTHER)), List.of(5)))
                 .isEqualTo(
