@@ -260,7 +260,9 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
 - [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
+- [A revert reopened a finished restore, and half a restore could be backed up](bug-unfinished-restore.md)
 - [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)
+- [After a disk was full for a moment, replicas stayed closed for good](bug-full-disk-closes-replicas.md)
 - [What waited for many stalled peers could fill the heap](bug-stalled-peers-fill-the-heap.md)
 - [With five voters, an acknowledgement counted after its node had forgotten it](bug-acknowledgement-outlives-a-restart.md)
 - [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)

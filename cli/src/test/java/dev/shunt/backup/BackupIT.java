@@ -20,6 +20,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -188,6 +189,50 @@ class BackupIT {
 
             assertThatThrownBy(() -> first.restore(1)).hasMessageContaining("Another run");
             assertThat(GraphFolder.asOneScript(client.liveSources())).contains("shunt_restoring_", "shunt_loading_");
+        }
+    }
+
+    @Test
+    void aRevertDoesNotLetARestoreLoadOverAClusterInUse() throws Exception {
+        succeed(original.shunt("backup", backup()));
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            succeed(restored.shunt("restore", backup()));
+            execute(restored, "UPDATE bulk SET note = 'newer' WHERE id = 0");
+            long last = client.undo(Optional.empty()).migration().orElse(3L);
+
+            List<LocalCluster.Result> reverts =
+                    List.of(restored.shunt("revert", "--yes"), restored.shunt("revert", Long.toString(last), "--yes"));
+            LocalCluster.Result again = restored.shunt("restore", backup());
+
+            assertThat(query(restored, "SELECT note FROM bulk WHERE id = 0")).containsExactly(List.of("newer"));
+            assertThat(again.err()).contains("not empty");
+            assertThat(reverts).allSatisfy(revert -> {
+                assertThat(revert.exit()).isEqualTo(3);
+                assertThat(revert.err()).contains("marks a restore as unfinished");
+            });
+        }
+    }
+
+    @Test
+    void aClusterIsNotBackedUpUntilItsRestoreHasEnded() throws Exception {
+        succeed(original.shunt("backup", backup()));
+        Path second = folder.resolve("second");
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var interrupted = new RestoreRun(client, new BackupFolder(Path.of(backup())), line -> {
+                throw new CancellationException(line);
+            });
+            assertThatThrownBy(() -> interrupted.restore(1)).hasMessageStartingWith("Loading");
+
+            LocalCluster.Result early = restored.shunt("backup", second.toString());
+            assertThat(early.exit()).as(early.out() + early.err()).isEqualTo(3);
+            assertThat(early.err()).contains("restore is unfinished");
+
+            succeed(restored.shunt("restore", backup()));
+            succeed(restored.shunt("backup", second.toString()));
         }
     }
 

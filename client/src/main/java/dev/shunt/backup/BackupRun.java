@@ -32,6 +32,15 @@ public final class BackupRun {
         }
     }
 
+    /** The cluster may lack rows, views, users or sources, so a copy of it must not pass for a backup. */
+    public static final class UnfinishedRestore extends IOException {
+        UnfinishedRestore(String marker) {
+            super(("No backup was made: a restore is unfinished, as the table %s shows. Run that restore again.%n"
+                            + "But if the cluster has been in use since, that would undo its writes: drop the table instead.")
+                    .formatted(marker));
+        }
+    }
+
     private final AdminClient cluster;
     private final BackupFolder folder;
     private final Consumer<String> commentary;
@@ -84,6 +93,11 @@ public final class BackupRun {
         Backup.Begun begun = begin(jobsPerNode);
         long takenAt = System.currentTimeMillis();
         Backup.Contents contents = begun.contents();
+        for (String table : contents.tables().keySet()) {
+            if (Backup.isRestoreMarker(table)) {
+                throw new UnfinishedRestore(table);
+            }
+        }
         commentary.accept(
                 "Reading %d tables at point %d.".formatted(contents.tables().size(), contents.point()));
         Map<Integer, String> endpoints = cluster.status().nodes().stream()

@@ -28,6 +28,10 @@ public interface Backup {
     /** Until a restore has ended, the graph has a table whose name begins with this. */
     String RESTORE_MARKER_PREFIX = "shunt_restoring_";
 
+    static boolean isRestoreMarker(String table) {
+        return table.startsWith(RESTORE_MARKER_PREFIX);
+    }
+
     record Begin(int partsPerNode) {}
 
     /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */

@@ -17,8 +17,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        description = "Copy the cluster, at one committed point, into a folder. Writes and migrations go on meanwhile."
-                + " Exits with 3 if the cluster could not keep a point for long enough.")
+        description =
+                "Copy the cluster, at one committed point, into a folder. Writes and migrations go on meanwhile."
+                        + " Exits with 3 if the cluster could not keep a point for long enough, or if its restore is unfinished.")
 public final class BackupCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FOLDER", description = "A new or empty folder.")
     private Path folder;
@@ -53,8 +54,8 @@ public final class BackupCommand implements Callable<Integer> {
             BackupSummary summary = BackupSummary.of(manifest, start);
             cluster.result(summary, () -> summary.text("Backed up"));
             return Exit.DONE;
-        } catch (BackupRun.PointLost lost) {
-            return cluster.fail(new Problem(Problem.Kind.REFUSED, lost.getMessage()));
+        } catch (BackupRun.PointLost | BackupRun.UnfinishedRestore refusal) {
+            return cluster.fail(new Problem(Problem.Kind.REFUSED, refusal.getMessage()));
         }
     }
 }

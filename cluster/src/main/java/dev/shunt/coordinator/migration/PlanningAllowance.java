@@ -62,7 +62,7 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         Set<String> edited = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
         // Anyone can make such a table, so what a restore is allowed must be safe too.
         boolean restores = Stream.concat(edited.stream(), live.catalog().tables().keySet().stream())
-                .anyMatch(name -> name.startsWith(Backup.RESTORE_MARKER_PREFIX));
+                .anyMatch(Backup::isRestoreMarker);
         long most = restores ? bytes + BYTES_FOR_THE_TABLES_OF_A_RESTORE : bytes;
         return PlanningLimit.call(
                 keptBytes -> {

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.MigrationApi.Undo;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
@@ -20,7 +21,20 @@ public final class Reversals {
 
     /** Without a number, they lead back to the version before the live one. */
     public static Undo of(Journal journal, Optional<Long> migration) {
-        return migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal));
+        return unlessItReopensARestore(
+                migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal)));
+    }
+
+    /** A restore that finds its marker carries on, and would load its rows over all that has been written since. */
+    private static Undo unlessItReopensARestore(Undo undo) {
+        return undo.edits().stream()
+                .filter(edit ->
+                        Backup.isRestoreMarker(edit.name()) && edit.after().isPresent())
+                .findFirst()
+                .map(marker -> Undo.refused(
+                        "Cannot revert that: it would bring back %s, which marks a restore as unfinished. Nothing was changed."
+                                .formatted(marker.name())))
+                .orElse(undo);
     }
 
     private static Undo ofLastSwap(Journal journal) {
