@@ -26,3 +26,20 @@ keep their old meaning in a definition:
 - a literal date as an interval.
 
 `GraphReaderTest` holds these.
+
+## A second subscript, and parameters of `substring`
+**Found by** a tester of the clients.
+
+| Form | PostgreSQL | What was wrong |
+|---|---|---|
+| `(ARRAY[1,2,3])[2:][1]` | `{}`, as the second bracket is of a second dimension | It gave 2. The parser did not tell `a[2:][1]` from `(a[2:])[1]` |
+| `a[1][0]` of a `jsonb[]` | `NULL` | It looked into the element |
+| `substring(s FROM $1 FOR $2)`, untyped | A pattern and an escape | They were numbers. Only two literals were looked for |
+
+**Fix.** All are refused by name, with `0A000`. So is a view that is new or edited and has such a subscript; a restore is spared.
+`StatementBinderTest` and `PlanningAllowanceTest.aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView` show it.
+
+**Cost.** A client that sent both numbers of `substring` untyped must cast one, as it must for PostgreSQL.
+
+**What is left.** A view that is live with such a subscript keeps its meaning, and nothing is built again. PostgreSQL's meaning gives the column another type,
+so the view itself, as with `a[2:][1] + 1`, or one that reads it could stop loading. `GraphReaderTest.aLiveViewsSecondSubscriptIsOfASecondDimension` shows it.

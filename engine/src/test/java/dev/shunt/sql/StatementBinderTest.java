@@ -112,6 +112,8 @@ class StatementBinderTest {
                 "SELECT * FROM u WHERE id IN ($1, $2) AND $3 IN (SELECT d FROM t) AND (a, ts) = ($4, $5)",
                 "SELECT coalesce($1, a), CASE WHEN $2 THEN $3 ELSE n END FROM t ORDER BY id LIMIT $4 OFFSET $5",
                 "SELECT a FROM t UNION SELECT $1",
+                "SELECT substring($1 FROM $2), substring(s FROM $3 FOR 2), substring(s FOR $4), substr(s, $5, $6) FROM t",
+                "SELECT substring($1 FROM $2::int FOR $3), substring(s FROM 2 FOR $4) FROM t",
                 "INSERT INTO u VALUES ($1, $2, $3, $4, $5, $6)",
                 "INSERT INTO t (id, n) SELECT $1, $2 ON CONFLICT (id) DO UPDATE SET d = $3 WHERE t.b > $4",
                 "UPDATE t SET n = $1 WHERE EXISTS (SELECT 1 FROM u WHERE x = $2 AND u.a = t.a)"
@@ -125,6 +127,21 @@ class StatementBinderTest {
                 .getFirst();
         assertThat(sample.bind(sql).parameterTypes().stream().map(Type::sqlName).collect(Collectors.joining(",")))
                 .isEqualTo(expected);
+    }
+
+    /** PostgreSQL takes them for a pattern and an escape. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT »substring($1 FROM $2 FOR $3)",
+                "SELECT »substring(s, $1, $2) FROM t",
+                "SELECT »substring(s FROM '2' FOR $1) FROM t",
+                "SELECT »substring(s FROM $1 FOR '2') FROM t"
+            })
+    void untypedParametersOfSubstringAreNotTakenForNumbers(String marked) {
+        LocatedException error = refusal(marked);
+        assertThat(error.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+        assertThat(error).hasMessageContaining("SUBSTRING");
     }
 
     @Test

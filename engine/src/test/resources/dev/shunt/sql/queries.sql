@@ -231,3 +231,4 @@ SELECT id, f OR a IN (SELECT 2 / id FROM u), f AND a NOT IN (SELECT 2 / u.id FRO
 SELECT a, sum((SELECT max(10 / id) FROM u)) FILTER (WHERE f), CASE WHEN count(*) > 1 THEN (SELECT max(10 / id) FROM u) END FROM t GROUP BY ROLLUP (a)
 SELECT coalesce((SELECT 9 / id FROM u WHERE id = t.a + 2), (SELECT 8 / id FROM u WHERE id = t.a + 1), (SELECT 7 / id FROM u WHERE id = t.id)) FROM t
 SELECT id, (SELECT sum(CASE WHEN u.id > t.id THEN (SELECT max(10 / id) FROM u) END) FROM u WHERE u.a = t.a) FROM t
+SELECT ((ARRAY[a, 2, 3])[2:])[1], ((ARRAY['[7]'::jsonb])[1])[0], ('[[7]]'::jsonb)[0][0] AS j FROM t

@@ -25,3 +25,6 @@ SELECT count(*) OVER (ORDER BY ts RANGE BETWEEN CURRENT ROW AND »'1 month' FOLL
 SELECT »json_agg(a) FROM t -- json_agg()
 SELECT »stddev(DISTINCT a) FROM t -- DISTINCT in stddev()
 SELECT »unnest(string_to_array(unnest(ARRAY[s]), ',')) FROM t -- another's result
+SELECT (ARRAY[1, 2, 3])»[2:][1] -- more than one subscript
+SELECT (ARRAY[a, 2, 3])»[2:3][1:1] FROM t -- more than one subscript
+SELECT (ARRAY['[7]'::jsonb])»[1][0] -- more than one subscript

@@ -10,6 +10,11 @@ public interface BindingMeter {
 
         @Override
         public void constants(String definition, long bytes) {}
+
+        @Override
+        public boolean isNew(String definition) {
+            return false;
+        }
     };
 
     /**
@@ -20,4 +25,7 @@ public interface BindingMeter {
 
     /** What one copy of its long constants comes to so far, or of its default. */
     void constants(String definition, long bytes);
+
+    /** Whether the definition of that name is known to be neither live nor from a backup. */
+    boolean isNew(String definition);
 }

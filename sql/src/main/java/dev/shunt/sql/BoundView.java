@@ -10,6 +10,7 @@ import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,12 +18,19 @@ import java.util.stream.Stream;
 /** A view, and the weight of its long constants once the planner has computed them. They can be far larger than their text. */
 final class BoundView {
     private final ViewDefinition definition;
+    private final Optional<String> misreadFeature;
     private boolean weighed;
     private long reservedBytes;
     private long constantBytes;
 
-    BoundView(ViewDefinition definition) {
+    BoundView(ViewDefinition definition, Optional<String> misreadFeature) {
         this.definition = definition;
+        this.misreadFeature = misreadFeature;
+    }
+
+    /** Something in it that only a view which is live already may have. */
+    Optional<String> misreadFeature() {
+        return misreadFeature;
     }
 
     ViewDefinition definition() {

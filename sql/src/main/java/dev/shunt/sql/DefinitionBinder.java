@@ -41,7 +41,7 @@ final class DefinitionBinder {
         this.environment = Environment.of(Binding.ofDefinition(schema, zone));
     }
 
-    ViewDefinition view(Definition.View view, Subqueries subqueries) {
+    BoundView view(Definition.View view, Subqueries subqueries) {
         environment.binding().enterView(view.name().text(), subqueries);
         BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
         if (query.names().isEmpty()) {
@@ -53,7 +53,9 @@ final class DefinitionBinder {
         List<Relation> checks = Lists.concatenate(
                 OrderChecks.of(query),
                 SubqueryOrders.of(query.relation(), environment.binding().ordersInFrom()));
-        return new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql(), checks);
+        return new BoundView(
+                new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql(), checks),
+                environment.binding().misreadFeature());
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

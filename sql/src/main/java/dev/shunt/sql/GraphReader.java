@@ -73,6 +73,11 @@ public final class GraphReader {
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view, zone);
                     bind(declaration, view, context, schema, errors).ifPresent(bound -> {
+                        bound.misreadFeature()
+                                .filter(_ -> meter.isNew(view.name().text()))
+                                .ifPresent(feature -> errors.add(
+                                        declaration,
+                                        SourceError.unsupported(view.name().offset(), feature)));
                         bound.reportTo(meter);
                         views.add(bound.definition());
                         schema.add(bound.definition());
@@ -92,7 +97,7 @@ public final class GraphReader {
     }
 
     /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
-    private ViewDefinition withinLimits(Definition.View view, Schema schema, Zone zone) {
+    private BoundView withinLimits(Definition.View view, Schema schema, Zone zone) {
         try {
             return new DefinitionBinder(schema, zone).view(view, subqueries);
         } catch (SourceError error) {
@@ -109,8 +114,7 @@ public final class GraphReader {
         Optional<BoundView> bound = context.inputFields.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
-                        .or(() -> errors.attempt(
-                                declaration, () -> new BoundView(withinLimits(view, schema, context.zone))));
+                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, schema, context.zone)));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GraphReaderTest {
     private static final SourceFile ORDERS =
@@ -166,5 +167,14 @@ class GraphReaderTest {
                         .read(List.of(new SourceFile("graph.sql", text)))
                         .views())
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("A live view keeps the meaning that an earlier release gave it, as its readers depend on the type")
+    void aLiveViewsSecondSubscriptIsOfASecondDimension() {
+        String text = "CREATE TABLE t (a INT[]); CREATE VIEW v AS SELECT a[2:][1] AS x FROM t";
+        Graph graph = reader.read(List.of(new SourceFile("graph.sql", text)));
+        assertThat(graph.views().getFirst().fields().getFirst().type().kind().isArray())
+                .isTrue();
     }
 }

@@ -79,6 +79,19 @@ class PlanningAllowanceTest {
         assertThat(apply(AMPLE, SMALL + subqueries(2)).views()).containsOnlyKeys("small", "large");
     }
 
+    @Test
+    void aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView() {
+        String graph = SMALL + "CREATE VIEW v AS SELECT (ARRAY[a, b])[2:][1] + 1 AS n FROM t;";
+        assertThatThrownBy(() -> apply(AMPLE, graph)).hasMessageContaining("more than one subscript");
+
+        var restoring = new PlanningAllowance(1 << 30, ThreadMeter.NONE);
+        apply(restoring, RESTORING + graph);
+        apply(restoring, graph);
+
+        assertThat(apply(AMPLE, graph + "CREATE VIEW later AS SELECT n FROM v;").views())
+                .containsOnlyKeys("small", "v", "later");
+    }
+
     /** A restore takes rows of a sixteenth of the heap, and defaults may have made them. */
     @Test
     void aDefaultCountsForWhatItIsAndNotForWhatMadeIt() {

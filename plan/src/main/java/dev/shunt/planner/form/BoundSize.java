@@ -45,6 +45,11 @@ final class BoundSize implements Supervision.Supervisor, BindingMeter {
     }
 
     @Override
+    public boolean isNew(String definition) {
+        return isNew.test(definition);
+    }
+
+    @Override
     public void reserve(long bytes) {
         reserved += bytes;
         judge();

@@ -34,6 +34,7 @@ public final class Binding {
     private int outerReferences;
     private boolean usedExecution;
     private Optional<String> view = Optional.empty();
+    private Optional<String> misreadFeature = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
 
     private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
@@ -133,6 +134,19 @@ public final class Binding {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     feature + " is not deterministic, so a definition cannot use it");
         }
+    }
+
+    /** For what earlier releases misread. A definition only notes it, as one that is live must go on loading. */
+    void refuseUnlessLive(int offset, String feature) {
+        if (!isDefinition()) {
+            throw SourceError.unsupported(offset, feature);
+        }
+        misreadFeature = Optional.of(feature);
+    }
+
+    /** Something in the definition that a new one may not have. */
+    public Optional<String> misreadFeature() {
+        return misreadFeature;
     }
 
     Parameter newOuterReference(Type type) {

@@ -86,10 +86,22 @@ final class InvocationBinder {
             }
         }
         List<Expression> given = terms.bind(call.arguments());
+        if (name.equals("substring") && given.size() == 3 && areUntypedParameters(given.subList(1, 3))) {
+            throw new SourceError(
+                    call.offset(),
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "SUBSTRING with a parameter as its pattern or escape is not supported. For a position and a length, write $n::int");
+        }
         List<Expression> arguments = name.equals("age") && given.size() == 1
                 ? List.of(midnightFor(call, given.getFirst()), given.getFirst())
                 : given;
         return binding.typed(call.offset(), () -> binding.typing().function(name, arguments));
+    }
+
+    /** Whether none has a type, and not all are literals. */
+    private static boolean areUntypedParameters(List<Expression> arguments) {
+        return arguments.stream().allMatch(argument -> argument.type().equals(Type.UNKNOWN))
+                && arguments.stream().anyMatch(Expression.Parameter.class::isInstance);
     }
 
     /** An age of one argument counts until the start of today. */

@@ -160,6 +160,10 @@ public final class TermBinder {
 
     private Expression subscript(Expr.Subscript subscript) {
         Expression array = bind(subscript.array());
+        if (subscript.continued() && array.type().kind().isArray()) {
+            // The next bracket is of a second dimension, and not of this one's result.
+            binding.refuseUnlessLive(subscript.offset(), "more than one subscript of an array");
+        }
         Expression first = bind(subscript.first());
         Optional<Expression> last = subscript.last().map(this::bind);
         Typing typing = binding.typing();

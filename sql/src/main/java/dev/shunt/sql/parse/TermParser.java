@@ -222,7 +222,7 @@ final class TermParser {
         Optional<Expr> last = tokens.after(
                 ":", () -> tokens.sees("]") ? new Expr.Numeral(offset, Integer.toString(Integer.MAX_VALUE)) : term());
         tokens.expect("]");
-        return new Expr.Subscript(offset, array, first, last);
+        return new Expr.Subscript(offset, array, first, last, tokens.sees("["));
     }
 
     private static Expr negatedIf(boolean negated, Expr term) {

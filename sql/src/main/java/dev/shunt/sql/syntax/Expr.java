@@ -86,8 +86,8 @@ public sealed interface Expr {
     /** {@code ARRAY[...]} */
     record ArrayOf(int offset, List<Expr> elements) implements Expr {}
 
-    /** An element of an array, or with {@code last} a slice of it. */
-    record Subscript(int offset, Expr array, Expr first, Optional<Expr> last) implements Expr {}
+    /** An element of an array, or with {@code last} a slice of it. {@code continued} says that another bracket follows at once. */
+    record Subscript(int offset, Expr array, Expr first, Optional<Expr> last, boolean continued) implements Expr {}
 
     /** ANY or ALL over an array. */
     record Quantified(int offset, Expr value, String symbol, boolean all, Expr array) implements Expr {}
