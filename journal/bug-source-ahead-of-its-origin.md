@@ -33,6 +33,10 @@ To wait would hang the origin's writers for good, so it did not, and the mix las
 **Fix.** A transaction that waits for its standby still holds its locks, so `pg_locks` tells whether it may have edited the catalog (`HiddenEdits`). Only such a one is confirmed before it is committed. It and all after it stay pending
 until the server shows it, and are then judged as any others. Meanwhile the slot no longer has them, so the source first commits a position in which all tables are to be copied again. The next commit takes that back.
 
+**What the fix broke.** Its tester let the origin fail over, to a standby that lacked some rows, while such a transaction waited. The source copied the tables and said `streaming`, where it must stop,
+and so erased the only copy of those rows. A position whose tables all awaited a copy passed for one that had never read anything, as it already did for a lone table after a rewrite.
+The checks of the timeline, the slot and the last transaction now hold for any source that has ever had a whole copy (`Position.hasFollowed`). `butItStillStopsAtAServerThatHasLostItsSlot` failed before.
+
 **Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
 
 **Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,

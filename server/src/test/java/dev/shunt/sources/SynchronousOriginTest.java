@@ -3,6 +3,7 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.sql.Connection;
@@ -146,6 +147,24 @@ class SynchronousOriginTest {
         server.declare("t", "u");
         server.awaitSame("t");
         server.awaitSame("u");
+    }
+
+    /** As after a failover to a standby that lacks the slot, and perhaps the last rows. */
+    @Test
+    void butItStillStopsAtAServerThatHasLostItsSlot() throws ExecutionException, InterruptedException {
+        stall("2 (shunt, absent)", "TRUNCATE u; INSERT INTO u VALUES (1)");
+        server.catchUp();
+        server.pause();
+        release();
+        eventually(() -> assertThat(server.query("SELECT slot_name FROM pg_replication_slots WHERE active"))
+                .isEmpty());
+        server.query("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+        server.execute("DELETE FROM t");
+
+        server.declare("t", "u");
+
+        server.await(State.STOPPED, "is gone");
+        assertThat(server.rows("t")).containsExactly("1 1");
     }
 
     private void stall(String standbys, String sql) {

@@ -165,6 +165,16 @@ record Position(
         return tables.values().stream().mapToLong(copy -> copy.lsn.orElse(0L)).reduce(lsn, Math::max);
     }
 
+    /** Whether some table has ever had a whole copy. Its rows here may then be the only ones left, also while it awaits another. */
+    boolean hasFollowed() {
+        return hasCopies() || tables.values().stream().anyMatch(copy -> !copy.columns.isEmpty());
+    }
+
+    /** Whether a stream from this place of the slot leads to the position. Without copies, the slot may rightly be ahead. */
+    boolean isReachedFrom(long confirmed) {
+        return hasCopies() || (hasFollowed() && confirmed <= lsn);
+    }
+
     boolean hasCopies() {
         return tables.values().stream().anyMatch(copy -> copy.lsn.isPresent());
     }

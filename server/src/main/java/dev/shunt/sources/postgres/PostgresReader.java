@@ -53,7 +53,10 @@ public final class PostgresReader {
             long confirmed = new Slot(server, position.slot()).takeOver(position);
             position = ResumeCheck.ofSlot(position, confirmed);
             var copier = new Copier(
-                    server, sink, rejected, position.hasCopies() ? position : position.at(confirmed, Optional.empty()));
+                    server,
+                    sink,
+                    rejected,
+                    position.isReachedFrom(confirmed) ? position : position.at(confirmed, Optional.empty()));
             position = copier.copyUnfinished(origins);
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(

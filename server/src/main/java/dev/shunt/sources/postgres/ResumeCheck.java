@@ -30,7 +30,7 @@ final class ResumeCheck {
      */
     static Position ofSlot(Position position, long confirmed) {
         List<Long> places = position.places().orElse(List.of(confirmed));
-        if (!position.hasCopies()
+        if (!position.isReachedFrom(confirmed)
                 || places.contains(confirmed)
                 || position.last().filter(last -> last.commitLsn() >= confirmed).isPresent()) {
             return position;

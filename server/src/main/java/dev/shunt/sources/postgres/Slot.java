@@ -24,8 +24,8 @@ record Slot(Server server, String name) {
     long takeOver(Position position) throws SQLException {
         evict();
         Optional<Long> found = confirmed();
-        if (position.hasCopies()) {
-            if (found.isEmpty() || found.get() > position.lsn()) {
+        if (position.hasFollowed()) {
+            if (found.isEmpty() || (position.hasCopies() && found.get() > position.lsn())) {
                 throw Halt.stopped(("slot %s is gone or has been moved on, so the changes after %s are lost;"
                                 + " shunt reset-source copies the tables again")
                         .formatted(name, Server.show(position.lsn())));

@@ -17,7 +17,7 @@ record Timeline(String system, long number) {
         try (Connection replication = server.connectToReplicate()) {
             String[] identity = Server.ask(replication, "IDENTIFY_SYSTEM");
             var now = new Timeline(identity[0], Long.parseLong(identity[1]));
-            if (position.hasCopies()) {
+            if (position.hasFollowed()) {
                 Timeline before = position.timeline().orElse(now);
                 if (!before.system.equals(now.system)) {
                     throw diverged("it is another database system");
