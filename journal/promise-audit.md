@@ -873,3 +873,20 @@ A tester ran each once, with `--seed 738419`, on four cores. The load was up to 
 Nothing hung: [a cold start on few cores takes that long](bug-no-coordinator-after-a-restart.md#views-that-were-set-aside-waited-43-s-for-their-rebuild-not-fixed). It stands as broken, and the judge was not changed.
 To find that, `heavy` was run twice more with that seed, on three cores with added logging, and busy loops from the kill on. Both broke P3 and nothing else: the first in the same way, with 76 s.
 The second had more snapshots, and took 74 s there on a busier machine. Its longest wait was one of 75 s, as in (ax).
+
+## 2027-01-06: the checks of faults at 2bf98133, and thirteen scenarios at da91cc77
+The two commits differ only in documents. The machine's load was 27 to 152 on 32 cores. Nothing was repeated.
+
+**The black-box checks of faults from before this round** all passed: the twelve scripts for single defects, and the scenarios `rolling_restart`, `grow`, `replace_all`, `overlapping`, `storm` (seed 40117), `source`, `backup`, `source_backup` and `slow_node`.
+
+**The promise check**, run by a tester of the core with `--seed 80311` on four shared cores, had 52,040 transactions, 71,080 reads and 195 changes. There was no wrong answer and no lost write.
+
+| Scenario | Result |
+|---|---|
+| `mixture` | **P3, P10 and P25 broken:** a lag of 13.9 s and a wait to write of 11.3 s, at kills and a pause beside `COPY`s |
+| `large_faults` | **P3, P10 and P25 broken:** 28.8 s. The whole machine stood still just then, which is the likely cause, but was not shown to be |
+| `heavy` | **P3 broken**, as in (ax) |
+| The other ten of these thirteen, `self_check` and six short probes | Held |
+
+That tester's own checker found nothing wrong over 24 power cuts, 31 spells of disk errors, and 3,525 statements with 46 changes beside PostgreSQL. One run on a disk that filled left replicas closed.
+Two more testers took the clients and connectors, and the operator's tools. Together the three reported eight new bugs, and further testers then took each fix. Each bug's file says who found it.
