@@ -37,6 +37,9 @@ until the server shows it, and are then judged as any others. Meanwhile the slot
 and so erased the only copy of those rows. A position whose tables all awaited a copy passed for one that had never read anything, as it already did for a lone table after a rewrite.
 The checks of the timeline, the slot and the last transaction now hold for any source that has ever had a whole copy (`Position.hasFollowed`). `butItStillStopsAtAServerThatHasLostItsSlot` failed before.
 
+The same tester had eight writers lock their tables, with a standby 200 ms away. Some such transaction was always awaited, and nothing landed for 30 s.
+Now the stream waits before the next one that it cannot see. `oneThatMayBeAnEditDoesNotWaitForTheNext` failed before.
+
 **Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
 
 **Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,

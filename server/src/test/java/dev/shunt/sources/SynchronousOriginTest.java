@@ -149,6 +149,22 @@ class SynchronousOriginTest {
         server.awaitSame("u");
     }
 
+    @Test
+    void oneThatMayBeAnEditDoesNotWaitForTheNext() throws InterruptedException {
+        String locking = "BEGIN; LOCK %1$s IN SHARE ROW EXCLUSIVE MODE; INSERT INTO %1$s VALUES (7); COMMIT";
+        stall("2 (shunt, absent)", locking.formatted("u"));
+        String first = server.query(STALLED).getFirst();
+        start(locking.formatted("t"));
+        eventually(() -> assertThat(server.query(STALLED)).hasSize(2));
+        // Time for the source to meet the second, of which there is no sign if it rightly waits.
+        Thread.sleep(2000);
+
+        server.query("SELECT pg_cancel_backend(%s)".formatted(first));
+
+        eventually(() -> assertThat(server.rows("u")).containsExactly("7"));
+        assertThat(server.rows("t")).containsExactly("1 1");
+    }
+
     /** As after a failover to a standby that lacks the slot, and perhaps the last rows. */
     @Test
     void butItStillStopsAtAServerThatHasLostItsSlot() throws ExecutionException, InterruptedException {

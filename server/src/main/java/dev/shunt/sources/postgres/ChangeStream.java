@@ -171,7 +171,7 @@ final class ChangeStream {
         if (message.get() instanceof PgOutputMessage.Begin begin && beforeStop.isEmpty() && isStop(begin.commitLsn())) {
             stopBefore(begin, stream);
         }
-        if (message.get() instanceof PgOutputMessage.Begin begin && !gaps.admits(begin.transaction())) {
+        if (message.get() instanceof PgOutputMessage.Begin begin && mustWait(begin.transaction())) {
             deferred = message;
             return false;
         }
@@ -185,6 +185,11 @@ final class ChangeStream {
             throw commitBefore(halt, stream);
         }
         return true;
+    }
+
+    /** Behind a hidden edit only what can be seen is taken, or such edits could overlap for ever and none would land. */
+    private boolean mustWait(long transaction) throws SQLException {
+        return !gaps.admits(transaction) || (hidden.areAwaited() && changes.mayCommit() && !gaps.hasSeen(transaction));
     }
 
     private void lookForHiddenEdits(PgOutputMessage.Begin begin, SlotStream stream) throws SQLException {
