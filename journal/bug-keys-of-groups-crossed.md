@@ -12,3 +12,25 @@ But `Blueprint.keyOf` chose an order for each copy anew, and a join took the sto
 **Test.** `GroupKeyOrderTest`, which plans without a rehearsal. All its cases failed before.
 
 **Cost.** None.
+
+## Views that were planned so stayed wrong
+**How it showed.** The same tester said so, and a node of each earlier build showed it: after an upgrade, the three crossed views of the tester's graph gave the same wrong rows.
+
+**Cause.** An upgrade finds wrong views by their normal forms, and these have the right ones. Their stores have the right labels too, so every later plan kept them.
+
+**Fix.** A coordinator that takes over from an earlier planner looks at each join, by two or more columns, to groups whose keys could have another order (`CrossedJoins`).
+- A join that is read directly, or that feeds a store of a first version, is right if it pairs the columns that the same text is laid out with now, with or without guards.
+- After the first version, a store's join proves nothing. A later migration can have given the store the right join and left it its rows. Every store that such a join feeds is suspect, retained ones too.
+- What is suspect is set aside with all below it, and built again. A join that is read directly has no store, so one of its sides is set aside: an index if it has one, or else the groups.
+- A running or held migration that adds a crossed join begins again.
+- This happens once (`Crossings`). At level 1 a second `SemanticsNote` says so, as `2bf98133` leaves the first too.
+
+**What we tried first.** We suspected a later version's store only if its join was not the wanted one, or if the text still listed the keys in another order than the store.
+Of 1,500 random graphs with up to three edits, as `2bf98133` planned them without a rehearsal, 124 had wrong rows, and that missed 4. In those an edit had put the keys in one order, which is just what a user would try.
+The rule above missed none there, nor in 3,000 more graphs of `40f579d` and `1c158207`, and all were right once built again.
+
+**Tests.** `CrossedJoinsTest`, on versions that `2bf98133` planned. `SemanticsTest.butOneWhoseJoinItMayHaveCrossedIsBuiltAgainOnce` and the three after it.
+
+**Costs.** Right views are withheld until they are built again, if they store such a join in a graph that has been changed, or share the side that is set aside.
+Of larkspur, parcels and bramble as each earlier build first plans them, that is none. After their changes it is one of larkspur's, `backhaul_opportunities`, which ranks a join of corridors with their reverses.
+At level 1 a migration that builds on such a view is rolled back. The first coordinator plans the graph once or twice more, and each epoch at level 1 has some 50 bytes more.

@@ -58,6 +58,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SemanticsTest {
     private static final Semantics OWN = Semantics.ofThisProcess();
     private static final String CHARS = "SELECT amount::CHAR(9), count(*) FROM orders GROUP BY 1";
+    private static final String JOIN_TO_GROUPS = """
+            SELECT sum(o.id * g.n) FROM orders o
+            JOIN (SELECT customer, amount, count(*) AS n FROM orders GROUP BY customer, amount) g
+            ON g.customer = o.%s AND g.amount = o.%s""";
+    private static final String STRAIGHT = JOIN_TO_GROUPS.formatted("customer", "amount");
+    private static final String CROSSED = JOIN_TO_GROUPS.formatted("amount", "customer");
 
     @Test
     void whatAnotherReleaseComputedIsBuiltAgainOnce() {
@@ -143,6 +149,75 @@ class SemanticsTest {
         rehearsal.world.runFor(Duration.ofSeconds(20));
         assertThat(pin(rehearsal).catalog().relations().get("extra"))
                 .isEqualTo(right.catalog().relations().get("extra"));
+    }
+
+    @Test
+    void butOneWhoseJoinItMayHaveCrossedIsBuiltAgainOnce() {
+        var rehearsal = new Rehearsal(1);
+        rehearsal.cluster.traffic.stop();
+        rehearsal.await(rehearsal.cluster.operator.addView("extra", STRAIGHT));
+        List<StoreId> old = derivedStores(rehearsal);
+
+        failOverFrom(OWN.withFirstPlanner(), rehearsal);
+
+        List<StoreId> rebuilt = derivedStores(rehearsal);
+        assertThat(rebuilt)
+                .hasSameSizeAs(old)
+                .filteredOn(store -> !old.contains(store))
+                .isNotEmpty();
+        failOverFrom(OWN.inheritingPlans(), rehearsal);
+        assertThat(derivedStores(rehearsal)).isEqualTo(rebuilt);
+    }
+
+    @Test
+    void soItIsAtTheFirstFeatureLevel() {
+        Rehearsal rehearsal = upgradedAtTheFirstFeatureLevel();
+        rehearsal.await(rehearsal.cluster.operator.addView("extra", STRAIGHT));
+        List<StoreId> old = derivedStores(rehearsal);
+        failOver(rehearsal);
+        assertThat(derivedStores(rehearsal)).isEqualTo(old);
+        rehearsal.cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+
+        failOverAfterAnotherRelease(rehearsal);
+
+        assertThat(derivedStores(rehearsal)).hasSameSizeAs(old).isNotEqualTo(old);
+    }
+
+    @Test
+    void aHoldIsThrownAwayIfItsJoinIsCrossed() {
+        assertThat(keepsAHoldThatWasPlannedAs(CROSSED)).isFalse();
+    }
+
+    @Test
+    void butNotIfItsJoinIsRight() {
+        assertThat(keepsAHoldThatWasPlannedAs(STRAIGHT)).isTrue();
+    }
+
+    private static boolean keepsAHoldThatWasPlannedAs(String query) {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        Journal journal = cluster.state().journal();
+        GraphVersion right = adding(STRAIGHT, journal).next();
+        Plan plan = adding(query, journal);
+        GraphVersion next = plan.next();
+        var held = new GraphVersion(
+                next.number(), right.sources(), next.catalog(), next.dataflow(), next.labels(), right.views(), 0);
+        cluster.audits.migrations().expectOtherSemantics();
+        cluster.audits.migrations().expectReplanning();
+        begin(
+                new Plan(plan.tables(), plan.transition(), held, plan.nextFreeNumber(), plan.work()),
+                "extra",
+                true,
+                rehearsal);
+
+        failOverFrom(OWN.withFirstPlanner(), rehearsal);
+
+        return cluster.state().journal().dataflow().stores().stream()
+                .map(Store::id)
+                .anyMatch(
+                        store -> store.number() >= journal.firstFreeNumber() && store.number() < plan.nextFreeNumber());
     }
 
     @Test

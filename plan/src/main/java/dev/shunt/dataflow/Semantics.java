@@ -51,12 +51,18 @@ public record Semantics(int version, Map<String, Long> zones, boolean inheritsPl
 
     /**
      * Those of the builds with the first planner that had a version. The later ones only lay out and guard otherwise, so all views that
-     * it has planned have the right rows. A release that mends a planner's wrong rows must stop relying on that.
+     * it has planned have the right rows, unless {@link #mayCrossKeys a join is crossed}. A release that mends other wrong rows must
+     * stop relying on that.
      */
     public Semantics withFirstPlanner() {
         var all = new TreeMap<>(zones);
         all.put(PLANNER, 1L);
         return new Semantics(version, Collections.unmodifiableMap(all), inheritsPlans);
+    }
+
+    /** Whether their planner could join groups by their keys in the wrong order. */
+    public boolean mayCrossKeys() {
+        return zones.getOrDefault(PLANNER, 0L) < 2;
     }
 
     /** The stores whose own inputs may give other rows under the other semantics. */

@@ -106,6 +106,26 @@ public final class Planner {
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
     }
 
+    /** How a version's own text would be laid out now, beside its stores. */
+    Layout layoutOf(GraphVersion version, int firstFreeNumber) {
+        List<SourceFile> text = version.sources();
+        Graph bound = PlanningLimit.bind(meter -> reader.read(text, meter));
+        var graph = new ClockedGraph(bound, text, version.catalog(), Instant.now());
+        Function<Graph, Planning> planning = planned -> new Planning(
+                version,
+                text,
+                planned,
+                normalizer,
+                _ -> List.of(),
+                OutdatedViews.OPTIONS,
+                precautions,
+                Set.of(),
+                firstFreeNumber);
+        // This adapts the graph's uses of the time.
+        withoutStoredClock(graph, planned -> planning.apply(planned).plan(text));
+        return planning.apply(graph.graph()).layout();
+    }
+
     private static Optional<String> zoneIn(List<SourceFile> sources) {
         return new GraphText(sources).sqlOf(Definition.TimeZone.NAME);
     }

@@ -40,6 +40,9 @@ final class Planning {
     /** How a table or view is read. */
     private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {}
 
+    /** The readings, over the blueprint's placeholders. */
+    private record Designed(Blueprint blueprint, Map<String, Reading> readings) {}
+
     /** The readings, over real stores. */
     private record Placed(Map<String, Reading> readings, Transition transition) {}
 
@@ -82,21 +85,12 @@ final class Planning {
     }
 
     Plan plan(List<SourceFile> sources) {
-        PlanningLimit.release();
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        Blueprint blueprint;
-        Map<String, Reading> designed;
-        var attempt = Optional.of(new Blueprint(state, changes()));
-        do {
-            blueprint = attempt.orElseThrow();
-            designed = design(blueprint, state);
-            attempt = blueprint.nextAttempt();
-        } while (attempt.isPresent());
-
-        Placed placed = place(state, blueprint, designed, Set.of());
+        Designed designed = design(state);
+        Placed placed = place(state, designed, Set.of());
         Set<Identity> inVain = placed.transition.recomputedInVain();
         if (!inVain.isEmpty()) {
-            placed = place(state, blueprint, designed, inVain);
+            placed = place(state, designed, inVain);
         }
         Transition transition = placed.transition;
         GraphVersion next = version(sources, placed.readings, transition);
@@ -106,20 +100,39 @@ final class Planning {
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
     }
 
-    private Placed place(
-            LiveState state, Blueprint blueprint, Map<String, Reading> designed, Set<Identity> notRecomputed) {
+    Layout layout() {
+        Designed designed = design(new LiveState(live.catalog(), live.dataflow(), live.labels()));
+        var edges = new HashMap<String, List<Edge>>();
+        designed.readings.forEach((name, reading) -> edges.put(name, reading.edges));
+        return new Layout(designed.blueprint, edges);
+    }
+
+    private Designed design(LiveState state) {
+        PlanningLimit.release();
+        var blueprint = new Blueprint(state, changes());
+        while (true) {
+            Map<String, Reading> readings = design(blueprint, state);
+            Optional<Blueprint> next = blueprint.nextAttempt();
+            if (next.isEmpty()) {
+                return new Designed(blueprint, readings);
+            }
+            blueprint = next.get();
+        }
+    }
+
+    private Placed place(LiveState state, Designed designed, Set<Identity> notRecomputed) {
         List<Store.Table> tables =
                 base.tables().values().stream().map(Catalog.Writable::store).toList();
         var placer = new Placer(
                 state,
                 tables,
-                blueprint.designs(),
+                designed.blueprint.designs(),
                 refreshed,
                 stopping,
                 precautions.avoided(),
                 notRecomputed,
                 this::takeNumber);
-        var readings = new LinkedHashMap<>(designed);
+        var readings = new LinkedHashMap<>(designed.readings);
         readings.replaceAll((_, reading) -> new Reading(
                 reading.fields,
                 placer.bind(reading.edges),

@@ -59,7 +59,12 @@ public final class SemanticsKeeper {
     private record Answer(long incarnation, Optional<Semantics> differing) {}
 
     /** Of the journal as it was at one revision. */
-    private record Outdated(long revision, OutdatedViews live, Set<Long> migrations, Set<DoubtfulView> doubtful) {}
+    private record Outdated(
+            long revision,
+            OutdatedViews live,
+            Set<Long> migrations,
+            Set<DoubtfulView> doubtful,
+            Set<StoreId> crossed) {}
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -186,6 +191,7 @@ public final class SemanticsKeeper {
         } else if (outdated.isPresent() && outdated.get().revision == journal.revision()) {
             Set<StoreId> stores = disputedWith(before);
             stores.addAll(outdated.get().live.stores());
+            stores.addAll(outdated.get().crossed);
             var migrations = new HashSet<>(outdated.get().migrations);
             if (before.equals(Semantics.UNRECORDED)) {
                 journal.inTransition().stream()
@@ -203,8 +209,9 @@ public final class SemanticsKeeper {
                     .filter(_ -> adopted && !(found.live.views().isEmpty() && found.migrations.isEmpty()));
         } else {
             busy = true;
+            var crossings = new Crossings(term.ledger().semantics(), term.state(), planner);
             term.await(
-                    term.inBackground(() -> findOutdated(journal, before.equals(own.withFirstPlanner()))),
+                    term.inBackground(() -> findOutdated(journal, before.equals(own.withFirstPlanner()), crossings)),
                     found -> {
                         busy = false;
                         outdated = Optional.of(found);
@@ -238,8 +245,9 @@ public final class SemanticsKeeper {
         inheritance = Optional.empty();
     }
 
-    private Outdated findOutdated(Journal journal, boolean trusted) {
-        var migrations = new HashSet<Long>();
+    private Outdated findOutdated(Journal journal, boolean trusted, Crossings crossings) {
+        Crossings.Found crossed = crossings.find();
+        var migrations = new HashSet<>(crossed.migrations());
         var doubtful = new LinkedHashSet<DoubtfulView>();
         OutdatedViews live = examine(journal.live(), journal, trusted, doubtful);
         for (RunningMigration current : journal.running()) {
@@ -256,7 +264,7 @@ public final class SemanticsKeeper {
                 migrations.add(current.migration().id());
             }
         }
-        return new Outdated(journal.revision(), live, migrations, doubtful);
+        return new Outdated(journal.revision(), live, migrations, doubtful, crossed.stores());
     }
 
     private OutdatedViews examine(GraphVersion version, Journal journal, boolean trusted, Set<DoubtfulView> doubtful) {

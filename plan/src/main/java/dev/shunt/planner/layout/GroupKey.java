@@ -27,6 +27,11 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
         return new GroupKey(keys.stream().sorted(USUAL_ORDER).toList(), things == 0 ? keys.size() : things);
     }
 
+    /** Whether {@link #choose} gives this order however the keys are listed. */
+    public boolean hasOnlyOneOrder() {
+        return choose(terms.reversed()).terms.equals(terms);
+    }
+
     /** The type of the key's column. Its scale shows that rounding to it loses nothing. */
     public static Type storedType(Term key) {
         OptionalInt scale = TermLogic.scale(key);
