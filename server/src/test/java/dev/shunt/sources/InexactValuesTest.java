@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL source whose columns have other types or defaults than its origin's. */
 @Tag("long")
@@ -103,13 +104,7 @@ class InexactValuesTest {
             server.follow("t");
             server.execute("INSERT INTO t VALUES (1, 1.2345)");
             server.catchUp();
-            server.pause();
-            new Register(server.database, server.database::sourceOffsets)
-                    .update(
-                            "source",
-                            record -> Optional.of(Json.read(
-                                    Json.write(record.orElseThrow()).replaceAll("inexact_?[cC]olumns", "unknown"),
-                                    SourceRecord.class)));
+            forgetWhatWasRounded(server);
             server.follow("t");
             server.catchUp();
 
@@ -132,6 +127,35 @@ class InexactValuesTest {
             server.execute("ALTER TABLE t ADD v INT", "INSERT INTO t VALUES (3, 3)");
             server.awaitSame("t");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Values that were rounded in a column that an earlier release has widened stay so until a reset",
+            withExceptions = AssertionError.class)
+    void alsoIfThatReleaseHasWidenedTheColumn() throws SQLException {
+        try (var server = new FollowedServer(table("NUMERIC(9,2)"), table("NUMERIC") + PUBLISH)) {
+            server.follow("t");
+            server.execute("INSERT INTO t VALUES (1, 1.2345)");
+            server.catchUp();
+            forgetWhatWasRounded(server);
+            server.database.define(table("NUMERIC(11,4)"));
+
+            server.follow("t");
+            server.catchUp();
+
+            assertThat(server.rows("t")).containsExactly("1 1.2345");
+        }
+    }
+
+    private static void forgetWhatWasRounded(FollowedServer server) {
+        server.pause();
+        new Register(server.database, server.database::sourceOffsets)
+                .update(
+                        "source",
+                        record -> Optional.of(Json.read(
+                                Json.write(record.orElseThrow()).replaceAll("inexact_?[cC]olumns", "unknown"),
+                                SourceRecord.class)));
     }
 
     private static String table(String type) {
