@@ -201,6 +201,23 @@ class PostgresSourceTest {
     }
 
     @Test
+    void anEmptyTableThatIsCopiedAgainMovesOnWithTheOthers() throws SQLException {
+        try (var server = new FollowedServer(TABLES, TABLES + "CREATE PUBLICATION shunt FOR TABLE t, u")) {
+            server.follow("t", "u");
+            server.pause();
+            server.execute("VACUUM FULL u", "INSERT INTO t VALUES (1, 1); INSERT INTO u VALUES (1, 1)");
+            Set<List<Integer>> sizes = ConcurrentHashMap.newKeySet();
+            server.database.beforeCommit(() ->
+                    sizes.add(List.of(server.rows("t").size(), server.rows("u").size())));
+
+            server.declare("t", "u");
+            server.awaitSame("t");
+            server.awaitSame("u");
+            assertThat(sizes).isSubsetOf(List.of(List.of(0, 0), List.of(1, 1)));
+        }
+    }
+
+    @Test
     void theServerHearsFromASourceThatIsBusy() throws SQLException {
         try (var server = new FollowedServer(TABLES, FILLED)) {
             server.follow("t");

@@ -25,9 +25,9 @@ import org.postgresql.replication.ReplicationSlotInfo;
  * Copies tables from a snapshot whose place in the server's log is known. The stream then skips, for each
  * table, just the transactions that its own copy holds.
  *
- * <p>Empty tables are committed as the rows come, and one that is finished is kept through a crash. If any has rows, the
- * whole copy is left in one open transaction, which the stream commits once it has brought the other tables to the same
- * place. So readers see the old rows and then the new, and never a part.
+ * <p>A first copy into empty tables is committed as the rows come, and a table that is finished is kept through a crash. If
+ * any has rows or was followed before, the whole copy is left in one open transaction, which the stream commits once it has
+ * brought the other tables to the same place. So readers see the old rows and then the new, and never a part.
  */
 final class Copier {
     private static final int ROWS_BETWEEN_REPORTS = 50_000;
@@ -53,7 +53,9 @@ final class Copier {
         if (unfinished.isEmpty()) {
             return position;
         }
-        replaces = unfinished.stream().anyMatch(origin -> sink.holdsRows(origin.target()));
+        replaces = unfinished.stream()
+                .map(Origin::target)
+                .anyMatch(table -> position.copyOf(table).wasFollowed() || sink.holdsRows(table));
         sink.commit(position);
         sink.report(State.COPYING, "waiting for the server's open transactions to end", Optional.empty());
         try (Connection connection = server.connectToCopy()) {

@@ -46,6 +46,11 @@ record Position(
             return UNFINISHED.withColumns(columns);
         }
 
+        /** Whether the table has had a whole copy, if not now. */
+        boolean wasFollowed() {
+            return !columns.isEmpty();
+        }
+
         boolean isBroken() {
             return gap.isPresent() || lsn.isEmpty();
         }
