@@ -249,6 +249,8 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A Kafka source passed over a gap when a table was put back](bug-kafka-table-put-back.md)
 - [Compaction tore Kafka's transactions](bug-kafka-compaction-tears-transactions.md)
 - [A Kafka source kept a large value whose change was compacted unread](bug-kafka-compacted-large-value.md)
+- [A reset forgot which rows of a Kafka source were stale](bug-kafka-reset-forgets-stale-rows.md)
+- [After lost records, a Kafka source with no table of rejects could not be got going](bug-kafka-stuck-after-a-loss.md)
 - [A Kafka source was called fresh behind an open transaction](bug-kafka-fresh-behind-open-transaction.md)
 - [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
 - [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
@@ -258,6 +260,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A Kafka source kept a row whose key was updated, and misread three small things](bug-kafka-misreads-records.md)
 - [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
 - [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
+- [A PostgreSQL source copied an empty table again in sight](bug-source-copies-empty-table-in-sight.md)
 - [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
 - [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
 - [A revert reopened a finished restore, and half a restore could be backed up](bug-unfinished-restore.md)

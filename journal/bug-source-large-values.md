@@ -11,4 +11,4 @@ position, has the keys whose last change was rejected, and a change that needs s
 **Tests.** `PostgresSourceTest`, `KafkaSourceIT`.
 
 **Cost.** A copy for each such insert, unless the replica identity is `FULL`. Up to 500 hashes for each table in the source's record, in a
-field that older releases skip. Beyond 500, PostgreSQL's table is copied again, and Kafka's changes that leave out a value are rejected until a reset.
+field that older releases skip. Beyond 500, PostgreSQL's table is copied again, and Kafka's changes that leave out a value are rejected until [a reset](bug-kafka-reset-forgets-stale-rows.md).

@@ -53,6 +53,10 @@ class KafkaGapsIT {
             CREATE TABLE resent (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE recreated (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE inherited (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE outlived (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE doubted (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE cramped (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE strict_one (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE blocked (id INT PRIMARY KEY);
             CREATE TABLE marked (id INT PRIMARY KEY);
@@ -382,6 +386,90 @@ class KafkaGapsIT {
         rig.admin.resetSource("source");
         follow("thinned", Format.DEBEZIUM);
         assertThat(firstRowOnceAllIsRead("thinned")).isEqualTo("1 1 old");
+    }
+
+    @Test
+    void aRowStaysStaleThroughResetsIfItsRejectedChangeHasExpired() throws Exception {
+        broker.createTopic("outlived", 1);
+        change("outlived", 1, "1", "old");
+        change("outlived", 2, "1", "other");
+        change("outlived", 1, "1.5", "new");
+        follow("outlived", Format.DEBEZIUM);
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'outlived%'", "1");
+        broker.deleteRecordsBefore("outlived", 3);
+
+        for (String v : List.of("2", "3")) {
+            rig.admin.resetSource("source");
+            rig.await("source", State.STREAMING, "");
+            change("outlived", 1, v, LEFT_OUT);
+            change("outlived", 2, v, LEFT_OUT);
+            rig.awaitRows("SELECT * FROM outlived WHERE id = 2", "2 %s other".formatted(v));
+            rig.awaitRows("SELECT * FROM outlived WHERE id = 1", "1 1 old");
+        }
+        change("outlived", 1, "4", "new");
+        change("outlived", 1, "5", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM outlived WHERE id = 1", "1 5 new");
+    }
+
+    @Test
+    void soItDoesIfItsChangeWasRejectedBehindAHole() throws Exception {
+        broker.createTopic("doubted", 1, Map.of("cleanup.policy", "compact,delete"));
+        landFirstRowAndStop("doubted");
+        replaceLargeValueAndLeaveItOut("doubted");
+        broker.deleteRecordsBefore("doubted", 1);
+        broker.configure("doubted", Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        awaitOneRecordEach("doubted", "1");
+        follow("doubted", Format.DEBEZIUM);
+        assertThat(firstRowOnceAllIsRead("doubted")).isEqualTo("1 1 old");
+
+        rig.admin.resetSource("source");
+        change("doubted", 3, "2", "last");
+        rig.awaitRows("SELECT v FROM doubted WHERE id = 3", "2");
+        rig.awaitRows("SELECT * FROM doubted WHERE id = 1", "1 1 old");
+    }
+
+    @Test
+    void aResetMendsAnyNumberOfStaleRowsWhileTheirRejectedChangesAreLeft() throws Exception {
+        broker.createTopic("cramped", 1);
+        change("cramped", 601, "1", "old");
+        changeManyRows("cramped", "1", "old");
+        changeManyRows("cramped", "5000000000", LEFT_OUT);
+        follow("cramped", Format.DEBEZIUM);
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'cramped%'", "600");
+        broker.deleteRecordsBefore("cramped", 601);
+
+        graph = graph.replace("cramped (id INT PRIMARY KEY, v INT", "cramped (id INT PRIMARY KEY, v BIGINT");
+        rig.cluster.apply(graph);
+        rig.admin.resetSource("source");
+        change("cramped", 601, "5000000000", LEFT_OUT);
+        rig.awaitRows("SELECT count(*) FROM cramped WHERE v = 5000000000 AND body = 'old'", "601");
+    }
+
+    @Test
+    void aSourceWithoutRejectsGoesOnAfterALossOnceTheRowsAreSentAgain() throws Exception {
+        broker.createTopic("strict_one", 1);
+        landFirstRowAndStop("strict_one");
+        change("strict_one", 1, "2", "new");
+        change("strict_one", 1, "3", LEFT_OUT);
+        change("strict_one", 3, "3", LEFT_OUT);
+        send("strict_one", "2", """
+                {"op":"u","before":{"id":1,"v":3},"after":{"id":2,"v":3,"body":"%s"}}""".formatted(LEFT_OUT));
+        broker.deleteRecordsBefore("strict_one", 2);
+        rig.declare(Map.of("source", SourceRig.topic(broker, "strict_one", Format.DEBEZIUM, Optional.empty())));
+        rig.await("source", State.STOPPED, "no longer has the offsets");
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "it leaves a large value unchanged");
+
+        change("strict_one", 1, "3", "another");
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "offset 4: it leaves a large value unchanged");
+        rig.awaitRows("TABLE strict_one", "1 1 old");
+
+        change("strict_one", 2, "3", "new");
+        send("strict_one", "3", null);
+        rig.admin.resetSource("source");
+        change("strict_one", 2, "4", LEFT_OUT);
+        rig.awaitRows("SELECT * FROM strict_one ORDER BY id", "1 3 another", "2 4 new");
     }
 
     @Test

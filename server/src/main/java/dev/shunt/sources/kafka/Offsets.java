@@ -18,6 +18,8 @@ record Offsets(Map<Integer, Topic> tables) {
      * @param begunAtMillis when it was last read from its beginning
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
      * @param lastSentMillis by partition, when the last record that was read had been sent, or else when reading it began
+     * @param staleFrom by partition, the offset from which another reading would find all the table's stale rows again. Empty if
+     *     that is not known
      */
     record Topic(
             String name,
@@ -26,11 +28,13 @@ record Offsets(Map<Integer, Topic> tables) {
             Map<Integer, Integer> leaderEpochs,
             long begunAtMillis,
             @Since(2) Optional<Map<Integer, List<Long>>> landed,
-            @Since(3) Optional<Map<Integer, Long>> lastSentMillis) {
+            @Since(3) Optional<Map<Integer, Long>> lastSentMillis,
+            @Since(3) Optional<Map<Integer, Long>> staleFrom) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());
             lastSentMillis = Objects.requireNonNullElse(lastSentMillis, Optional.empty());
+            staleFrom = Objects.requireNonNullElse(staleFrom, Optional.empty());
         }
 
         OffsetSet landedIn(int partition) {
@@ -40,7 +44,14 @@ record Offsets(Map<Integer, Topic> tables) {
 
         static Topic unread(String name, String id) {
             return new Topic(
-                    name, id, Map.of(), Map.of(), System.currentTimeMillis(), Optional.empty(), Optional.empty());
+                    name,
+                    id,
+                    Map.of(),
+                    Map.of(),
+                    System.currentTimeMillis(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
         }
     }
 

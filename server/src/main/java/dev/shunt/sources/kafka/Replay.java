@@ -5,6 +5,7 @@ import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -30,6 +31,8 @@ final class Replay {
     private final Set<Integer> withNewHoles = new HashSet<>();
     /** Whether records may be gone that the old rows never had, as they have expired, or their topic was deleted. */
     private boolean hasLostRecords;
+    /** Whether the records that made rows stale before a reset are all still there, so that those marks are not needed. */
+    private boolean findsStaleRowsAgain;
 
     /**
      * @param before how far the old rows had got, which is nowhere after a reset
@@ -54,10 +57,17 @@ final class Replay {
         hasExpired = hasLostItsBeginning && !isEmptied;
         hasLostRecords =
                 beforeReset.filter(old -> !old.id().equals(before.id())).isPresent();
+        findsStaleRowsAgain =
+                !compacted && beforeReset.flatMap(Offsets.Topic::staleFrom).isPresent();
     }
 
     void beginAt(int partition, long offset) {
         hasLostRecords |= isBeyondOldRows(partition, offset);
+        findsStaleRowsAgain &= offset
+                <= beforeReset
+                        .flatMap(Offsets.Topic::staleFrom)
+                        .orElse(Map.of())
+                        .getOrDefault(partition, offset);
     }
 
     void noteHole(int partition, long end) {
@@ -66,10 +76,9 @@ final class Replay {
         }
     }
 
-    /** The row from which a record takes what it leaves out. Empty if it is known that a later record deletes it. */
-    Optional<Object[]> rowBefore(
-            ConsumerRecord<byte[], byte[]> record, Object[] row, List<Integer> unchanged, Sink sink) {
-        Optional<String> lacking = unchanged.stream()
+    /** The row from which a record takes what it leaves out, which has the key of {@code row}. Empty if a later record must replace it. */
+    Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Object[] row, Effect.Upsert upsert, Sink sink) {
+        Optional<String> lacking = upsert.unchanged().stream()
                 .map(target.columnNames()::get)
                 .filter(added::contains)
                 .findFirst();
@@ -91,7 +100,13 @@ final class Replay {
         }
         boolean isOld = !sink.hasWritten(target, row);
         if (isOld && mayHaveMissedOne(row, sink)) {
-            throw Unreadable.afterLostRecords();
+            Unreadable why = followsALoss(sink) ? Unreadable.afterLostRecords() : Unreadable.afterRejectedChange();
+            // The rows that the origin sends again come after this record, so a stop here would never end.
+            if (mayHaveMissedOne(upsert.row(), sink)
+                    && sink.deferStop(target, upsert.row(), TopicProgress.placeOf(record), why)) {
+                return Optional.empty();
+            }
+            throw why;
         }
         Object[] current = sink.current(target, row);
         if (!isOld || withNewHoles.contains(record.partition())) {
@@ -106,13 +121,14 @@ final class Replay {
     }
 
     /** Later changes may not take a value from the old rows either, until the origin has sent those whole. */
-    void finish(Sink sink) {
+    void markOldRows(Sink sink) {
+        sink.markOldRowsStale(target, row -> mayHaveMissedOne(row, sink));
         if (followsALoss(sink)) {
-            sink.noteLostRecords(target, row -> mayHaveMissedOne(row, sink));
+            sink.noteLostRecords(target);
         }
     }
 
-    /** Whether {@link #finish} sees to this row. Marks made sooner could fill up before the rows come again. */
+    /** Whether {@link #markOldRows} sees to this row. Marks made sooner could fill up before the rows come again. */
     boolean marksAtItsEnd(Supplier<Object[]> keyRow, Sink sink) {
         try {
             return mayHaveMissedOne(keyRow.get(), sink) && !sink.hasChangedMoreThan(target, keyRow.get(), 0);
@@ -121,15 +137,20 @@ final class Replay {
         }
     }
 
-    private boolean followsALoss(Sink sink) {
+    /** Whether some old rows may have missed a change that this reading does not bring. */
+    boolean doubtsOldRows(Sink sink) {
         return !isEmptied
                 && !target.hasRowId()
                 && sink.record().wasReset()
-                && (hasLostRecords || sink.hadLostRecords(target));
+                && (followsALoss(sink) || (sink.hadStaleRows(target) && !findsStaleRowsAgain));
+    }
+
+    private boolean followsALoss(Sink sink) {
+        return hasLostRecords || sink.hadLostRecords(target);
     }
 
     private boolean mayHaveMissedOne(Object[] oldRow, Sink sink) {
-        return followsALoss(sink) && (hasLostRecords || sink.wasStale(target, oldRow));
+        return doubtsOldRows(sink) && (hasLostRecords || sink.wasStale(target, oldRow));
     }
 
     /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further or deleted it. */

@@ -35,6 +35,8 @@ final class TopicProgress {
     private final Holes holes;
     private final ScoutedRecords scouted;
     private Optional<Replay> replay;
+    /** See {@link Offsets.Topic#staleFrom}. */
+    private Optional<Map<Integer, Long>> staleFrom;
 
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
 
@@ -54,6 +56,7 @@ final class TopicProgress {
         this.cleanup = cleanup;
         this.start = start;
         rowIds = new RowIds(start);
+        staleFrom = start.staleFrom().map(TreeMap::new);
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
         lastSentMillis = new TreeMap<>(start.lastSentMillis().orElse(Map.of()));
@@ -72,7 +75,8 @@ final class TopicProgress {
                 new TreeMap<>(leaderEpochs),
                 start.begunAtMillis(),
                 hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty(),
-                lastSentMillis.isEmpty() ? Optional.empty() : Optional.of(new TreeMap<>(lastSentMillis)));
+                lastSentMillis.isEmpty() ? Optional.empty() : Optional.of(new TreeMap<>(lastSentMillis)),
+                staleFrom.map(TreeMap::new));
     }
 
     /** A first reading is committed in parts, and its position does not tell whether those had holes. */
@@ -86,7 +90,10 @@ final class TopicProgress {
     }
 
     void finishReplay(Sink sink) {
-        replay.ifPresent(again -> again.finish(sink));
+        if (replay.isPresent() && replay.get().doubtsOldRows(sink)) {
+            replay.get().markOldRows(sink);
+            staleFrom = Optional.empty();
+        }
         replay = Optional.empty();
     }
 
@@ -170,11 +177,22 @@ final class TopicProgress {
         } catch (Unreadable why) {
             if (replay.filter(again -> again.marksAtItsEnd(() -> keyOfRejected(record), sink))
                     .isEmpty()) {
+                markStale(record, sink);
                 replay.ifPresent(again -> again.keepRowOf(record, () -> keyOfRejected(record), sink));
-                sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
             }
             return Optional.of(why);
         }
+    }
+
+    private void markStale(ConsumerRecord<byte[], byte[]> record, Sink sink) {
+        if (cleanup.compacts()) {
+            // Another reading may find neither this record, nor the hole for which it was rejected.
+            staleFrom = Optional.empty();
+        } else if (!sink.hasStaleRows(target)) {
+            staleFrom = Optional.of(new TreeMap<>());
+        }
+        staleFrom.ifPresent(offsets -> offsets.merge(record.partition(), record.offset(), Math::min));
+        sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
     }
 
     private Object[] keyOfRejected(ConsumerRecord<byte[], byte[]> record) {
@@ -188,10 +206,11 @@ final class TopicProgress {
 
     private static void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why, Sink sink) {
         byte[] shown = record.value() != null ? record.value() : record.key();
-        sink.reject(
-                "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),
-                shown == null ? "" : new String(shown, StandardCharsets.UTF_8),
-                why);
+        sink.reject(placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
+    }
+
+    static String placeOf(ConsumerRecord<?, ?> record) {
+        return "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset());
     }
 
     /**
@@ -223,9 +242,9 @@ final class TopicProgress {
 
     /** {@code keyRow} has the key of the row from which the values that the record leaves out are taken. */
     private Optional<Object[]> rowBefore(
-            ConsumerRecord<byte[], byte[]> record, Object[] keyRow, List<Integer> unchanged, Sink sink) {
+            ConsumerRecord<byte[], byte[]> record, Object[] keyRow, Effect.Upsert upsert, Sink sink) {
         if (replay.isPresent()) {
-            return replay.get().rowBefore(record, keyRow, unchanged, sink);
+            return replay.get().rowBefore(record, keyRow, upsert, sink);
         }
         Object[] row = sink.current(target, keyRow);
         holes.requireNoneReplacedBy(record);
@@ -237,7 +256,7 @@ final class TopicProgress {
             sink.add(target.upsert(upsert.row()));
             return;
         }
-        rowBefore(record, keyBefore, upsert.unchanged(), sink).ifPresent(old -> {
+        rowBefore(record, keyBefore, upsert, sink).ifPresent(old -> {
             upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
             sink.add(target.upsert(upsert.row()));
         });

@@ -277,7 +277,7 @@ final class Changes {
         }
         BitSet blamed = rejected.blamedIn(target, target.delete(oldKey).key());
         if (blamed.intersects(table.layout.leftOutOf(row))) {
-            throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
+            throw Unreadable.afterRejectedChange();
         }
         Optional<Object[]> old =
                 rejected.areKnownIn(target) && blamed.isEmpty() ? sink.latestRow(target, oldKey) : Optional.empty();

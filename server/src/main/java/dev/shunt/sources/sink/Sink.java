@@ -35,6 +35,7 @@ public final class Sink implements AutoCloseable {
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Optional<Rejects> rejects;
     private final LagClock clock;
+    private final DeferredStops deferred = new DeferredStops(this::scratchMap);
     private Register.Entry entry;
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
@@ -141,8 +142,8 @@ public final class Sink implements AutoCloseable {
         stale = stale.withoutTable(target.id());
     }
 
-    /** Marks as stale, even past a reset, the rows that may have missed a change and have had none since the last commit. */
-    public void noteLostRecords(Target target, Predicate<Object[]> mayHaveMissedOne) {
+    /** Marks the rows that may have missed a change and have had none since the last commit. */
+    public void markOldRowsStale(Target target, Predicate<Object[]> mayHaveMissedOne) {
         try (RowCursor rows = target.scanAll(committed())) {
             for (Object[] row = rows.next(); row != null && !stale.isFull(target.id()); row = rows.next()) {
                 if (mayHaveMissedOne.test(row) && !hasChangedMoreThan(target, row, 0)) {
@@ -150,12 +151,25 @@ public final class Sink implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Says that the rows which are stale now may have missed records that were never read. */
+    public void noteLostRecords(Target target) {
         stale = stale.withLossIn(target.id());
     }
 
-    /** Whether, as of the last commit, some rows were stale that {@link #noteLostRecords} had marked. */
+    /** Whether {@link #noteLostRecords} held as of the last commit. */
     public boolean hadLostRecords(Target target) {
-        return record().staleRows().orElse(StaleRows.NONE).afterLoss().contains(target.id());
+        return record().staleRows().orElse(StaleRows.NONE).hasLossIn(target.id());
+    }
+
+    /** As of the last commit. */
+    public boolean hadStaleRows(Target target) {
+        return record().staleRows().orElse(StaleRows.NONE).keys().containsKey(target.id());
+    }
+
+    public boolean hasStaleRows(Target target) {
+        return stale.keys().containsKey(target.id());
     }
 
     /** Whether so many changes were rejected that {@link #current} trusts no row, until the table is truncated. */
@@ -165,19 +179,31 @@ public final class Sink implements AutoCloseable {
 
     /** Keeps a record in the table of rejects, or stops the source if it has none. */
     public void reject(String place, String record, Unreadable why) {
-        Rejects table = rejects.orElseThrow(
-                () -> Halt.stopped("cannot read the record at %s: %s".formatted(place, why.getMessage())));
+        Rejects table = rejects.orElseThrow(() -> Halt.stopped(describe(place, why)));
         batch.addReject(table.row(name(), place, record, why.getMessage()));
+    }
+
+    /**
+     * Passes over a record that would stop the source. The next commit does that instead, unless the row has been written or
+     * deleted by then. False if there is a table of rejects, or the row has had a change since the last commit.
+     */
+    public boolean deferStop(Target target, Object[] keyRow, String place, Unreadable why) {
+        if (rejects.isPresent() || hasChangedMoreThan(target, keyRow, 0)) {
+            return false;
+        }
+        deferred.add(target.delete(keyRow), describe(place, why));
+        return true;
+    }
+
+    private static String describe(String place, Unreadable why) {
+        return "cannot read the record at %s: %s".formatted(place, why.getMessage());
     }
 
     /** The row with this one's key, after all that has been added. It is for columns that a change leaves out. */
     public Object[] current(Target target, Object[] keyRow) {
         RowChange key = target.delete(keyRow);
         if (stale.mayHold(key)) {
-            throw stale.afterLoss().contains(target.id())
-                    ? Unreadable.afterLostRecords()
-                    : new Unreadable(
-                            "it leaves a large value unchanged, but a change that was rejected may have set it");
+            throw stale.hasLossIn(target.id()) ? Unreadable.afterLostRecords() : Unreadable.afterRejectedChange();
         }
         return latestRow(target, keyRow)
                 .orElseThrow(() ->
@@ -302,6 +328,7 @@ public final class Sink implements AutoCloseable {
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
+        deferred.stopUnless(row -> batch.hasMoreLike(row, 0));
         write(
                 record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale),
                 batch);
@@ -365,6 +392,7 @@ public final class Sink implements AutoCloseable {
     @Override
     public void close() {
         batch.close();
+        deferred.clear();
         releaseSnapshot();
     }
 

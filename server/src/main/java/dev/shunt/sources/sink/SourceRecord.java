@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
  * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
- * @param staleRows a release that does not know it skips it
+ * @param staleRows a Kafka source's outlast a reset, as its old rows may. A release that does not know it skips it
  * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
  * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may. A release that does not know it leaves it out
  */
@@ -106,7 +106,7 @@ public record SourceRecord(
                 0,
                 Map.of(),
                 currentAtMillis,
-                staleRows.flatMap(StaleRows::lost),
+                staleRows.filter(_ -> spec.kafka().isPresent()),
                 position.or(() -> positionBeforeReset),
                 inexactColumns);
     }

@@ -1,6 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.value.Since;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -16,16 +17,21 @@ import java.util.stream.Collectors;
  * @param keys by {@link Target#id}, hashes of the rows' keys. Once there are {@link #MOST_KEYS}, any row may be stale
  * @param afterLoss the tables whose stale rows may have missed records that are gone, which no reset brings back
  */
-public record StaleRows(Map<Integer, Set<Long>> keys, Set<Integer> afterLoss) {
-    static final StaleRows NONE = new StaleRows(Map.of(), Set.of());
+public record StaleRows(
+        Map<Integer, Set<Long>> keys, @Since(3) Optional<Set<Integer>> afterLoss) {
+    static final StaleRows NONE = new StaleRows(Map.of(), Optional.empty());
 
     /** They are written with every commit. */
     private static final int MOST_KEYS = 500;
 
     public StaleRows {
-        afterLoss = Objects.requireNonNullElse(afterLoss, Set.<Integer>of()).stream()
-                .filter(keys::containsKey)
-                .collect(Collectors.toSet());
+        afterLoss = Objects.requireNonNullElse(afterLoss, Optional.<Set<Integer>>empty())
+                .map(tables -> tables.stream().filter(keys::containsKey).collect(Collectors.toSet()))
+                .filter(tables -> !tables.isEmpty());
+    }
+
+    boolean hasLossIn(int table) {
+        return afterLoss.orElse(Set.of()).contains(table);
     }
 
     boolean isFull(int table) {
@@ -60,22 +66,16 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Set<Integer> afterLoss) {
     }
 
     StaleRows withLossIn(int table) {
-        var next = new HashSet<>(afterLoss);
+        var next = new HashSet<>(afterLoss.orElse(Set.of()));
         next.add(table);
-        return new StaleRows(keys, next);
-    }
-
-    /** What a reset leaves. */
-    Optional<StaleRows> lost() {
-        return Optional.of(new StaleRows(
-                        afterLoss.stream().collect(Collectors.toMap(table -> table, this::of)), afterLoss))
-                .filter(_ -> !afterLoss.isEmpty());
+        return new StaleRows(keys, Optional.of(next));
     }
 
     StaleRows renumber(Map<Integer, Integer> ids) {
         return new StaleRows(
                 Target.renumber(keys, ids),
-                afterLoss.stream().filter(ids::containsKey).map(ids::get).collect(Collectors.toSet()));
+                afterLoss.map(tables ->
+                        tables.stream().filter(ids::containsKey).map(ids::get).collect(Collectors.toSet())));
     }
 
     private Set<Long> of(int table) {

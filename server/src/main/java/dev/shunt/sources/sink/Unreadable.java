@@ -12,9 +12,13 @@ public final class Unreadable extends RuntimeException {
         this("column " + column.name() + ": " + why);
     }
 
+    public static Unreadable afterRejectedChange() {
+        return new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
+    }
+
     public static Unreadable afterLostRecords() {
         return new Unreadable(
                 "it leaves a large value unchanged, but a change that was deleted unread may have set it; have the"
-                        + " origin send the table's rows again, or delete them here, and run shunt reset-source");
+                        + " origin send the table's rows again, and run shunt reset-source");
     }
 }
