@@ -36,6 +36,8 @@ until the server shows it, and are then judged as any others. Meanwhile the slot
 **What the fix broke.** Its tester let the origin fail over, to a standby that lacked some rows, while such a transaction waited. The source copied the tables and said `streaming`, where it must stop,
 and so erased the only copy of those rows. A position whose tables all awaited a copy passed for one that had never read anything, as it already did for a lone table after a rewrite.
 The checks of the timeline, the slot and the last transaction now hold for any source that has ever had a whole copy (`Position.hasFollowed`). `butItStillStopsAtAServerThatHasLostItsSlot` failed before.
+That in turn, as its own tester found, stopped a source whose origin had only restarted, with a slot a little older than it was left. A position that was taken from the slot has no last transaction
+to compare, so that one check is left out for it (`ResumeCheckTest`).
 
 The same tester had eight writers lock their tables, with a standby 200 ms away. Some such transaction was always awaited, and nothing landed for 30 s.
 Now the stream waits before the next one that it cannot see. `oneThatMayBeAnEditDoesNotWaitForTheNext` failed before.

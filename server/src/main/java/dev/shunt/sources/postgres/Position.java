@@ -175,9 +175,12 @@ record Position(
         return hasCopies() || tables.values().stream().anyMatch(copy -> !copy.columns.isEmpty());
     }
 
-    /** Whether a stream from this place of the slot leads to the position. Without copies, the slot may rightly be ahead. */
+    /**
+     * Whether a stream from this place of the slot can be checked against the position. Without copies the slot may rightly be
+     * ahead, and a position that was taken from the slot does not know its last transaction.
+     */
     boolean isReachedFrom(long confirmed) {
-        return hasCopies() || (hasFollowed() && confirmed <= lsn);
+        return hasCopies() || (hasFollowed() && last.isPresent() && confirmed <= lsn);
     }
 
     boolean hasCopies() {
