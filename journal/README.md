@@ -258,6 +258,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A source merged rows whose keys it had rounded](bug-source-merges-keys.md)
 - [A source kept rounded values in a widened column, and a default that had been dropped](bug-source-keeps-rounded-values.md)
 - [A Kafka source kept a row whose key was updated, and misread three small things](bug-kafka-misreads-records.md)
+- [A Debezium update of the key deleted another row](bug-kafka-move-deleted-another-row.md)
 - [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
 - [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
 - [A PostgreSQL source copied an empty table again in sight](bug-source-copies-empty-table-in-sight.md)

@@ -8,8 +8,7 @@ The origin may have none, or the table here another.
 
 **Cause.** The `before` of an update was never read.
 
-**Fix.** If it has another key, the row moves, with the large values that the update leaves out. But unless the origin logs whole rows, Debezium fills `before` with zeros and defaults,
-and to believe those would delete row 0 on every update. So in a record with a key of its own, such a value counts only if the table's row equals `before`, and that is more than fillers.
+**Fix.** If it has another key, the row moves, with the large values that the update leaves out. That first [deleted other rows](bug-kafka-move-deleted-another-row.md), so now the row must be proved to be the one that moves.
 Without the old key, or if compaction removes the update unread, nothing tells which row has moved.
 
 ## Smaller ones

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source makes of a real broker's records, on one node. */
 class KafkaSourceIT {
@@ -35,7 +37,10 @@ class KafkaSourceIT {
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             CREATE TABLE rounding (id INT PRIMARY KEY, rate NUMERIC(9, 1), fee NUMERIC(7, 1));
-            CREATE TABLE rekeyed (id INT PRIMARY KEY, remark TEXT);
+            CREATE TABLE rekeyed (id INT PRIMARY KEY, origin INT, remark TEXT);
+            CREATE TABLE seated (seat INT PRIMARY KEY, id INT, fare NUMERIC(8, 2), tags TEXT[]);
+            CREATE TABLE anonymous (seat INT PRIMARY KEY);
+            CREATE TABLE keyless (seat INT PRIMARY KEY);
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
             CREATE TABLE spanning (id INT PRIMARY KEY);
@@ -129,28 +134,73 @@ class KafkaSourceIT {
     void anUpdateThatChangesTheKeyMovesItsRowAndNoOther() throws Exception {
         broker.createTopic("rekeyed", 1);
         for (String change : """
-                {"op":"c","after":{"id":0,"remark":"zero"}}
-                {"op":"c","after":{"id":1,"remark":"large"}}
-                {"op":"c","after":{"id":3,"remark":"three"}}
-                {"op":"u","before":{"id":1},"after":{"id":2,"remark":"__debezium_unavailable_value"}}
-                {"op":"u","before":{"id":1},"after":{"id":2,"remark":"__debezium_unavailable_value"}}
-                {"op":"c","after":{"id":1,"remark":"new"}}
-                {"op":"u","before":{"id":0,"remark":"","serial":8},"after":{"id":3,"remark":"a","serial":8}}
-                {"op":"u","before":{"id":0,"remark":"a"},"after":{"id":3,"remark":"b"}}
-                {"op":"u","before":{"id":null},"after":{"id":3,"remark":"c"}}
+                7 {"op":"c","after":{"id":0,"origin":7,"remark":"zero"}}
+                8 {"op":"c","after":{"id":1,"origin":8,"remark":"large"}}
+                9 {"op":"c","after":{"id":3,"origin":9,"remark":"three"}}
+                8 {"op":"u","before":{"id":1,"origin":8},"after":{"id":2,"origin":8,"remark":"__debezium_unavailable_value"}}
+                8 {"op":"u","before":{"id":1,"origin":8},"after":{"id":2,"origin":8,"remark":"__debezium_unavailable_value"}}
+                6 {"op":"c","after":{"id":1,"origin":6,"remark":"new"}}
+                9 {"op":"u","before":{"id":0,"origin":9,"remark":"","serial":8},"after":{"id":3,"origin":9,"remark":"a","serial":8}}
+                9 {"op":"u","before":{"id":0,"origin":9,"remark":"a"},"after":{"id":3,"origin":9,"remark":"b"}}
+                9 {"op":"u","before":{"id":null,"origin":9},"after":{"id":3,"origin":9,"remark":"c"}}
                 """.lines().toList()) {
-            send("rekeyed", "key", change);
+            send("rekeyed", "{\"origin\":" + change.charAt(0) + "}", change.substring(2));
         }
         follow("rekeyed", Format.DEBEZIUM, Optional.empty());
-        rig.awaitRows("SELECT * FROM rekeyed ORDER BY id", "0 zero", "1 new", "2 large", "3 c");
+        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "0 zero", "1 new", "2 large", "3 c");
 
-        send("rekeyed", "key", """
-                {"op":"u","before":{"id":0,"remark":"zero"},"after":{"id":4,"remark":"four"}}""");
-        rig.awaitRows("SELECT * FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
+        send("rekeyed", "{\"origin\":7}", """
+                {"op":"u","before":{"id":0,"origin":7,"remark":"zero"},"after":{"id":4,"origin":7,"remark":"four"}}""");
+        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
 
         edit("remark TEXT", "remark TEXT, serial INT");
         rig.await("source", State.STREAMING, "");
         rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
+    }
+
+    @Test
+    void aMoveSparesTheRowThatHasTakenItsOldKey() throws Exception {
+        broker.createTopic("seated", 1);
+        seat("seated", 1, null, 10);
+        seat("seated", 2, null, 20);
+        seat("seated", 1, 10, 20);
+        seat("seated", 2, 20, 10);
+
+        seat("seated", 3, null, 30);
+        seat("seated", 4, null, 31);
+        seat("seated", 3, 30, 31);
+        seat("seated", 4, 31, 32);
+
+        // The order in which two partitions can be read.
+        seat("seated", 5, null, 40);
+        seat("seated", 6, null, 40);
+        seat("seated", 5, 40, 41);
+
+        assertThat(seatsOnceAllIsRead("seated")).containsExactly("10", "20", "31", "32", "40", "41");
+        rig.awaitRows("SELECT id FROM seated WHERE seat < 99 ORDER BY seat", "2", "1", "3", "4", "6", "5");
+    }
+
+    @Test
+    void norDoesItDeleteARowThatTheTableCannotTellFromItsOwn() throws Exception {
+        broker.createTopic("anonymous", 1);
+        seat("anonymous", 1, null, 10);
+        seat("anonymous", 2, null, 20);
+        seat("anonymous", 1, 10, 20);
+        seat("anonymous", 2, 20, 10);
+
+        assertThat(seatsOnceAllIsRead("anonymous")).containsExactly("10", "20");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update of the key leaves the old row, unless the table has the columns of the record's key",
+            withExceptions = AssertionError.class)
+    void aRowMovesThoughItsOriginHasNoKey() throws Exception {
+        broker.createTopic("keyless", 1);
+        send("keyless", null, "{\"op\":\"c\",\"after\":{\"seat\":10}}");
+        send("keyless", null, "{\"op\":\"u\",\"before\":{\"seat\":10},\"after\":{\"seat\":11}}");
+
+        assertThat(seatsOnceAllIsRead("keyless")).containsExactly("11");
     }
 
     @Test
@@ -592,6 +642,25 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "refuses its settings");
         assertThat(rig.status("source").detail()).doesNotContain("sesame");
         assertThat(rig.cluster.folderOf(0).resolve("node.log")).content().doesNotContain("sesame");
+    }
+
+    /** A change of an origin whose key is {@code id}. It is an insertion if {@code from} is null. */
+    private static void seat(String topic, int id, Integer from, int to) throws Exception {
+        IntFunction<String> row = seat -> "{\"id\":%d,\"seat\":%d,\"fare\":1.5,\"tags\":[\"a\"]}".formatted(id, seat);
+        send(
+                topic,
+                "{\"id\":" + id + "}",
+                "{\"op\":\"%s\",\"before\":%s,\"after\":%s}"
+                        .formatted(from == null ? "c" : "u", from == null ? null : row.apply(from), row.apply(to)));
+    }
+
+    private static List<String> seatsOnceAllIsRead(String table) throws Exception {
+        seat(table, 99, null, 99);
+        follow(table, Format.DEBEZIUM, Optional.empty());
+        rig.awaitRows("SELECT seat FROM " + table + " WHERE seat = 99", "99");
+        return rig.query("SELECT seat FROM " + table + " WHERE seat < 99 ORDER BY seat").stream()
+                .map(List::getFirst)
+                .toList();
     }
 
     private static void edit(String before, String after) {

@@ -10,10 +10,10 @@ sealed interface Effect {
     /**
      * An update that gives a row another key.
      *
-     * @param from the row as it was, of which only the key counts unless it {@code isInDoubt}
-     * @param isInDoubt whether that key may be a mere filler, so that it counts only if the table has just that row
+     * @param from the row as it was, with the origin's key. By now another row may have its place
+     * @param unknown the columns of {@code from} that the record does not have
      */
-    record Move(Object[] from, boolean isInDoubt, Upsert to) implements Effect {}
+    record Move(Object[] from, List<Integer> unknown, Upsert to) implements Effect {}
 
     record Delete(Object[] key) implements Effect {}
 

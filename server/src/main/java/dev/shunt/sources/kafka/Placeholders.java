@@ -8,31 +8,16 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** What Debezium sends for a large value that an update left alone, as PostgreSQL's log does not have it. */
 final class Placeholders {
     private static final String TEXT = "__debezium_unavailable_value";
     private static final List<JsonNode> ALL = forEachType();
-    /** An empty text, or the zero of a number, a decimal in Base64, a UUID, a time, a truth value or a collection. */
-    private static final Pattern ZERO =
-            Pattern.compile("[-0.:]*Z?|AA==|\\{.*\"AA==\".*}|1970-01-01(T[0.:]*)?Z?|P[0YMDTHS]*|false|\\[]|\\{}");
 
     private Placeholders() {}
 
     static boolean isOne(JsonNode value) {
         return (value.isTextual() || value.isContainerNode()) && ALL.contains(value);
-    }
-
-    /** Whether it is what Debezium may put into the old row of an update for a column that the log does not have. */
-    static boolean mayBeFiller(Documents.Document field) {
-        JsonNode value = field.payload();
-        return value.isNull()
-                || value.isMissingNode()
-                || isOne(value)
-                || value.equals(field.schema().get("default"))
-                || ZERO.matcher(value.isContainerNode() ? value.toString() : value.asText())
-                        .matches();
     }
 
     /** For text, bytes, a map as such and as text, and arrays of text, of bytes, of UUIDs and of numbers. */

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Reads one topic's records. Fields match columns by name; other fields are ignored, and other columns take defaults. */
 final class RecordDecoder {
@@ -45,7 +47,7 @@ final class RecordDecoder {
         }
         return switch (operation) {
             case "c", "r" -> upsert(part(document, "after"));
-            case "u" -> update(part(document, "before"), part(document, "after"), key != null);
+            case "u" -> update(part(document, "before"), part(document, "after"), key);
             case "d" ->
                 new Effect.Delete(
                         document.payload().hasNonNull("before") ? keyIn(part(document, "before")) : keyOf(key));
@@ -70,39 +72,49 @@ final class RecordDecoder {
         return keyOf(key);
     }
 
-    /**
-     * Debezium sends a deletion and an insertion if its own key changes, but the table's may be another. Unless the origin logs whole
-     * rows, {@code before} has only the replica identity, and NULL, zero or the default for the rest. One without a key does log them.
-     */
-    private Effect update(Document before, Document after, boolean hasRecordKey) {
+    /** Debezium sends a deletion and an insertion if its own key changes, but the table's may be another. */
+    private Effect update(Document before, Document after, byte[] key) {
         Effect.Upsert upsert = upsert(after);
-        List<String> changed = target.keyNames().stream()
-                .filter(name ->
-                        !before.payload().path(name).equals(after.payload().path(name)))
-                .toList();
-        if (changed.isEmpty() || !changed.stream().allMatch(before.payload()::hasNonNull)) {
+        if (key == null
+                || !target.keyNames().stream().allMatch(before.payload()::hasNonNull)
+                || target.keyNames().stream().allMatch(name -> isKept(name, before, after))) {
             return upsert;
         }
         try {
-            Object[] from = upsert.row().clone();
-            for (String name : changed) {
-                Document field = part(before, name);
-                from[names.indexOf(name)] = fields.decode(names.indexOf(name), field.payload(), field.schema());
-            }
-            if (Arrays.equals(
-                    target.delete(from).key(), target.delete(upsert.row()).key())) {
+            if (!identifiesRow(keys.parse(key).payload(), before, after)) {
                 return upsert;
-            } else if (!hasRecordKey
-                    || changed.stream().noneMatch(name -> Placeholders.mayBeFiller(part(before, name)))) {
-                return new Effect.Move(from, false, upsert);
             }
-            return names.stream().allMatch(name -> Placeholders.mayBeFiller(part(before, name)))
+            Effect.Upsert old = upsert(before);
+            List<Integer> unknown = IntStream.range(0, names.size())
+                    .filter(column -> old.unchanged().contains(column)
+                            || !before.payload().has(names.get(column)))
+                    .boxed()
+                    .toList();
+            return Arrays.equals(
+                            target.delete(old.row()).key(),
+                            target.delete(upsert.row()).key())
                     ? upsert
-                    : new Effect.Move(upsert(before).row(), true, upsert);
+                    : new Effect.Move(old.row(), unknown, upsert);
         } catch (Unreadable _) {
-            // The table has no such row.
+            // The record's key names no columns, or the table has no such row.
             return upsert;
         }
+    }
+
+    /** Only by the columns of the origin's key can the row that moves be told from one that has taken its place. */
+    private boolean identifiesRow(JsonNode key, Document before, Document after) {
+        return key.isObject()
+                && !key.isEmpty()
+                && key.properties().stream()
+                        .map(Map.Entry::getKey)
+                        .allMatch(name -> names.contains(name) && isKept(name, before, after));
+    }
+
+    private static boolean isKept(String name, Document before, Document after) {
+        JsonNode value = before.payload().get(name);
+        return value != null
+                && !Placeholders.isOne(value)
+                && value.equals(after.payload().get(name));
     }
 
     private Effect.Upsert upsert(Document record) {

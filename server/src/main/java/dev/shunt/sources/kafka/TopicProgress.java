@@ -262,19 +262,31 @@ final class TopicProgress {
         });
     }
 
-    /** A record that is sent or read again finds its row under the new key already. */
+    /** Compared as they are stored. */
+    private boolean isRowThatMoves(Object[] row, Effect.Move move) {
+        Object[] expected = move.from().clone();
+        move.unknown().forEach(column -> expected[column] = row[column]);
+        try {
+            return Arrays.equals(
+                    target.upsert(expected).row(), target.upsert(row).row());
+        } catch (Unreadable _) {
+            return false;
+        }
+    }
+
+    /**
+     * Another row may have the old key by now, as after a swap, or if its partition was read first. And a record that is sent
+     * or read again finds its row under the new key already.
+     */
     private void move(ConsumerRecord<byte[], byte[]> record, Effect.Move move, Sink sink) {
-        if (move.isInDoubt()
-                && sink.latestRow(target, move.from())
-                        .filter(row -> Arrays.equals(row, move.from()))
-                        .isEmpty()) {
+        if (sink.latestRow(target, move.from())
+                .filter(row -> isRowThatMoves(row, move))
+                .isEmpty()) {
             upsert(record, move.to(), move.to().row(), sink);
             return;
         }
-        boolean takesFromOldKey = !move.to().unchanged().isEmpty()
-                && replay.filter(again -> again.hasMoved(record, move.from(), sink))
-                        .isEmpty()
-                && sink.latestRow(target, move.from()).isPresent();
+        boolean takesFromOldKey = replay.filter(again -> again.hasMoved(record, move.from(), sink))
+                .isEmpty();
         upsert(record, move.to(), takesFromOldKey ? move.from() : move.to().row(), sink);
         sink.add(target.delete(move.from()));
     }
