@@ -40,6 +40,10 @@ share a sixteenth of its heap, and each leaves as much free as it takes.
 
 **Cost.** That memory. A source whose delay holds more than its share, 15 MB with `--memory 1g`, can still miss a record.
 
+**A bug of that fix.** Its review found that a source that was behind now held its whole share, and that the test which forbade that had been replaced by a looser one. A source that outgrows its share
+now falls back to 2 MiB until its consumer moves on. `ScoutedRecordsTest.aSourceThatIsBehindKeepsLittle` is back, with its old load and limit, on the budget of `--memory 1g`; a larger node has room for its 20 MB.
+`itKeepsASecondOfABusyTopicAgainOnceItReadsOn` shows the way back. The cost: after a burst beyond its share, a source can miss all but 2 MiB of it to compaction, and not only the excess.
+
 ## A reading from the beginning
 **How it showed.** By reading. A row is read, two changes of it are compacted, and the second is read. The rule was not applied there, as nearly every compacted topic has holes, and all its recent changes would have been refused.
 A tester also had 600 good changes rejected for one removed record.

@@ -57,6 +57,12 @@ final class ScoutedRecords implements AutoCloseable {
         private final Map<Long, Long> open = new HashMap<>();
 
         private long next;
+        /** The consumer has passed all below this. */
+        private long passed;
+
+        Log(long from) {
+            passed = from;
+        }
     }
 
     private final AtomicLong freeBytes;
@@ -64,8 +70,13 @@ final class ScoutedRecords implements AutoCloseable {
     private final Map<TopicPartition, Log> logs = new HashMap<>();
     private final SequencedSet<Entry> byAge = new LinkedHashSet<>();
     private long bytes;
+    /** Whether the source has outgrown its share, and its consumer has not moved since. */
+    private boolean isBehind;
 
-    /** All sources of a node share the {@code freeBytes}. One that is far behind leaves as many as it takes. */
+    /**
+     * All sources of a node share the {@code freeBytes}, and each leaves as many as it takes. One that needs more is behind, and
+     * cannot be kept from missing records. It gives back all but its own, until it reads on.
+     */
     ScoutedRecords(AtomicLong freeBytes) {
         this.freeBytes = freeBytes;
     }
@@ -79,7 +90,7 @@ final class ScoutedRecords implements AutoCloseable {
         if (!topics.contains(partition.topic())) {
             return;
         }
-        Log log = logs.computeIfAbsent(partition, _ -> new Log());
+        Log log = logs.computeIfAbsent(partition, _ -> new Log(from));
         if (batch.baseOffset() > log.next || Integer.valueOf(0).equals(batch.countOrNull())) {
             // Compaction may have removed a marker, and the next is then of another transaction.
             log.open.clear();
@@ -108,6 +119,11 @@ final class ScoutedRecords implements AutoCloseable {
 
     /** For records that the consumer has passed. */
     void dropBelow(TopicPartition partition, long offset) {
+        Log log = logs.get(partition);
+        if (log != null && offset > log.passed) {
+            log.passed = offset;
+            isBehind = false;
+        }
         List.copyOf(entries(partition, 0, offset)).forEach(this::drop);
     }
 
@@ -161,7 +177,8 @@ final class ScoutedRecords implements AutoCloseable {
         entry.log.entries.put(entry.offset, entry);
         byAge.add(entry);
         count(entry.bytes());
-        while (bytes > Math.max(OWN_BYTES, freeBytes.get())) {
+        isBehind |= bytes > Math.max(OWN_BYTES, freeBytes.get());
+        while (isBehind && bytes > OWN_BYTES) {
             drop(byAge.getFirst());
         }
     }

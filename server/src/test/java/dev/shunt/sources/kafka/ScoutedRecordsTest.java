@@ -19,6 +19,8 @@ class ScoutedRecordsTest {
     private static final int RECORD_BYTES = 100_000;
     /** What a node with a heap of 1 GB has. */
     private static final long NODE_BYTES = 64 << 20;
+    /** What one with {@code --memory 1g} has. */
+    private static final long SMALL_NODE_BYTES = 30 << 20;
 
     private static final short EPOCH = 0;
 
@@ -32,6 +34,27 @@ class ScoutedRecordsTest {
         scouted.dropBelow(PARTITION, 3);
 
         assertThat(offsetsIn(scouted)).containsExactly(3L, 4L);
+    }
+
+    @Test
+    void aSourceThatIsBehindKeepsLittle() {
+        free.set(SMALL_NODE_BYTES);
+        add(scouted, 200);
+
+        assertThat(offsetsIn(scouted)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
+    }
+
+    @Test
+    void itKeepsASecondOfABusyTopicAgainOnceItReadsOn() {
+        free.set(SMALL_NODE_BYTES);
+        add(scouted, 200);
+        scouted.dropBelow(PARTITION, 0);
+        add(scouted, 200, 230);
+        assertThat(offsetsIn(scouted)).hasSizeBetween(1, (2 << 20) / RECORD_BYTES);
+
+        scouted.dropBelow(PARTITION, 100);
+        add(scouted, 230, 260);
+        assertThat(scouted.between(PARTITION, 230, 260)).hasSize(30);
     }
 
     @Test
@@ -114,7 +137,11 @@ class ScoutedRecordsTest {
     }
 
     private static void add(ScoutedRecords source, int records) {
-        for (long offset = 0; offset < records; offset++) {
+        add(source, 0, records);
+    }
+
+    private static void add(ScoutedRecords source, long from, long to) {
+        for (long offset = from; offset < to; offset++) {
             MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(0, new byte[RECORD_BYTES]))
                     .batches()
                     .forEach(batch -> source.add(PARTITION, batch, 0));
