@@ -13,3 +13,12 @@ If not, the table is copied again, as it is when nothing stops the source. In th
 **Tests.** In `PostgresSourceTest`, `whatCameBeforeAnUnreadableRecordIsCommittedThoughATruncationFollows` and the four after it.
 
 **Cost.** The source says that it has stopped only when it has read its whole backlog, and what it had not committed twice. A copy that was waiting to be committed is made twice.
+
+## What is left
+A tester of the fix added a column on the origin after the unreadable row. The transactions before that row are then not committed until it can be read, or rejected. Nothing is lost, and the source says that it has stopped.
+
+A run that begins, as the second reading does, copies a table again if the origin has gained one of its columns. A copy that replaces rows is committed only once the stream has brought the other tables
+to its place, which lies beyond the row. The same holds for whatever else needs a copy, such as `VACUUM FULL`, and each new try of the source makes the copy again.
+
+No fix was tried. One would let the stream explain a new column at the start of a run too, and copy only afterwards. That changes every restart, and a mistake there leaves wrong values.
+`PostgresSourceTest.whatCameBeforeAnUnreadableRecordIsCommittedThoughANewColumnFollows` is expected to fail.

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL source at moments that only a test which holds its commits can choose. */
 class PostgresSourceTest {
@@ -142,6 +143,27 @@ class PostgresSourceTest {
                     "TRUNCATE first", "INSERT INTO t VALUES (2, 1, 'a')", "INSERT INTO t VALUES (3, 70000, 'a')");
             declareWithoutRejects(server, "t");
             server.await(State.STOPPED, "of the copy");
+            assertThat(server.rows("t")).containsExactly("1 1 a");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A new column has its table copied again, and nothing is committed until the stream has reached that copy",
+            withExceptions = AssertionError.class)
+    void whatCameBeforeAnUnreadableRecordIsCommittedThoughANewColumnFollows() throws SQLException {
+        try (var server = new FollowedServer(NOTES + "CREATE TABLE u (id INT PRIMARY KEY, v INT);", """
+                CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); CREATE TABLE u (id INT PRIMARY KEY);
+                INSERT INTO u VALUES (1); CREATE PUBLICATION shunt FOR TABLE t, u""")) {
+            server.follow("t", "u");
+            server.pause();
+            server.execute(
+                    "INSERT INTO t VALUES (1, 1, 'a')",
+                    "INSERT INTO t VALUES (2, 70000, 'a')",
+                    "ALTER TABLE u ADD v INT");
+            declareWithoutRejects(server, "t", "u");
+            server.await(State.STOPPED, "cannot read");
             assertThat(server.rows("t")).containsExactly("1 1 a");
         }
     }
