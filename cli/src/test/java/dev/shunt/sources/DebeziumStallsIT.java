@@ -45,6 +45,7 @@ class DebeziumStallsIT {
             "outlived",
             "skewed",
             "behind",
+            "halved",
             "whole",
             "joined");
     /** More transactions than a source keeps the ends of. */
@@ -287,13 +288,28 @@ class DebeziumStallsIT {
         sendBacklog(0, 1);
 
         follow(false, "a", "b");
-        assertNothingOfBLandsBefore(7);
+        assertNothingOfBLandsBefore(7, "a");
         change(7, "a", 1, 7);
-        assertNothingOfBLandsBefore(8);
+        assertNothingOfBLandsBefore(8, "a");
 
         change(8, "a", 1, 8);
         rig.awaitRows("SELECT count(*) FROM behind_a JOIN behind_b USING (id)", "2");
         rig.await("source", State.STREAMING, "");
+    }
+
+    @Test
+    void soItIsIfOneOfTwoChangesInOneTopicHasCome() throws Exception {
+        connect("halved");
+        begin(7);
+        change(7, "b", 0, 1);
+        end(7, 0, 2);
+        sendBacklog(0, 1);
+
+        follow(false, "a", "b");
+        assertNothingOfBLandsBefore(7, "b");
+
+        change(7, "b", 1, 2);
+        rig.awaitRows("SELECT count(*) FROM halved_b", "102");
     }
 
     @Test
@@ -308,7 +324,7 @@ class DebeziumStallsIT {
         rig.awaitRows("SELECT count(*) FROM joined_a", "101");
 
         follow(false, "a", "b");
-        assertNothingOfBLandsBefore(8);
+        assertNothingOfBLandsBefore(8, "a");
 
         change(8, "a", 1, 2);
         rig.awaitRows("SELECT count(*) FROM joined_a JOIN joined_b USING (id)", "102");
@@ -350,9 +366,9 @@ class DebeziumStallsIT {
         awaitsEachRecord = true;
     }
 
-    private void assertNothingOfBLandsBefore(int transaction) {
+    private void assertNothingOfBLandsBefore(int transaction, String stalled) {
         String rows = "SELECT count(*) FROM %s_b".formatted(connector);
-        String lack = "%1$s %2$d lacks changes in %1$s.public.a".formatted(connector, transaction);
+        String lack = "%1$s %2$d lacks changes in %1$s.public.%3$s".formatted(connector, transaction, stalled);
         eventually(() -> assertThat(rig.status("source").detail().contains(lack)
                         || !rig.query(rows).equals(List.of(List.of("0"))))
                 .isTrue());
