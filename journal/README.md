@@ -255,6 +255,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
 - [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
 - [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)
+- [A copy waited for writers that waited for the source](bug-copy-waits-for-its-own-standby.md)
 - [A source merged rows whose keys it had rounded](bug-source-merges-keys.md)
 - [A source kept rounded values in a widened column, and a default that had been dropped](bug-source-keeps-rounded-values.md)
 - [A Kafka source kept a row whose key was updated, and misread three small things](bug-kafka-misreads-records.md)

@@ -42,7 +42,11 @@ to compare, so that one check is left out for it (`ResumeCheckTest`).
 The same tester had eight writers lock their tables, with a standby 200 ms away. Some such transaction was always awaited, and nothing landed for 30 s.
 Now the stream waits before the next one that it cannot see. `oneThatMayBeAnEditDoesNotWaitForTheNext` failed before.
 
+That tester also suspected a copy that waits for the stream while such a transaction lies just before its place. The stream went on behind the edit, and all that it
+had brought was then committed as if at the copy's place, where the catalog is not checked. So a `TRUNCATE` of a partition was missed, and old and new rows were seen together. The slot was then ahead of the position, which stopped the source.
+A stream that has confirmed ahead now commits where it stands. `whatComesAfterACopyThatWaitsForAHiddenEditDoesNotPassForAPartOfIt` failed before.
+
 **Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
 
 **Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,
-all its tables are copied. A copy answers no writer, and waits for those that are open, so a source should still not be its origin's only standby.
+all its tables are copied. Writers wait while it copies, and [can hang](bug-copy-waits-for-its-own-standby.md), so a source should still not be its origin's only standby.

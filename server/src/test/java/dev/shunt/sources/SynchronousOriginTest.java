@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin whose commits wait for a standby. They are in its log, and so in the stream, before its queries see them. */
 @Tag("long")
@@ -181,6 +185,100 @@ class SynchronousOriginTest {
 
         server.await(State.STOPPED, "is gone");
         assertThat(server.rows("t")).containsExactly("1 1");
+    }
+
+    @Test
+    void whatComesAfterACopyThatWaitsForAHiddenEditDoesNotPassForAPartOfIt()
+            throws SQLException, ExecutionException, InterruptedException {
+        try (Connection first = openTransaction()) {
+            server.execute("TRUNCATE p0; INSERT INTO t VALUES (3, 3)");
+            awaitCopyBehind(first);
+            // A new slot waits for two rounds of transactions, and not for those that begin during the second.
+            try (Connection second = openTransaction()) {
+                first.rollback();
+                awaitCopyBehind(second);
+                stall(
+                        "2 (shunt, absent)",
+                        "BEGIN; LOCK u IN SHARE ROW EXCLUSIVE MODE; INSERT INTO u VALUES (7); COMMIT");
+            }
+        }
+        server.catchUp();
+        server.execute(REPLACE);
+        server.catchUp();
+        Set<List<String>> seen = ConcurrentHashMap.newKeySet();
+        server.database.beforeCommit(() -> seen.add(server.rows("t")));
+
+        release();
+
+        server.awaitSame("t");
+        server.awaitSame("u");
+        assertThat(seen).isSubsetOf(Set.of(List.of("1 1"), List.of("3 3"), List.of("2 2")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOCK u", "TRUNCATE u"})
+    void aCopyDoesNotWaitForWritersThatWaitForTheSource(String edit) {
+        stall("2 (shunt, absent)", "BEGIN; %s; INSERT INTO u VALUES (1); COMMIT".formatted(edit));
+        server.catchUp();
+        server.pause();
+        waitFor("*");
+        start("INSERT INTO t VALUES (2, 2)");
+        eventually(() -> assertThat(server.query(STALLED)).hasSize(2));
+
+        server.declare("t", "u");
+
+        eventually(() -> assertThat(server.query(STALLED)).isEmpty());
+        server.awaitSame("t");
+        server.awaitSame("u");
+        eventually(() -> assertThat(server.query("SELECT slot_name FROM pg_replication_slots"))
+                .hasSize(1));
+    }
+
+    @Test
+    void whatIsAnsweredWhileOneTableAwaitsItsCopyStillReachesTheOthers() throws SQLException {
+        try (Connection open = openTransaction()) {
+            server.execute("TRUNCATE p0; INSERT INTO t VALUES (3, 3)");
+            awaitCopyBehind(open);
+            begin("*", "INSERT INTO u VALUES (1)");
+            eventually(() -> assertThat(commit).isDone());
+            server.declare(Map.of());
+        }
+
+        server.declare("t", "u");
+
+        server.awaitSame("t");
+        eventually(() -> assertThat(server.rows("u")).containsExactly("1"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A source that is its origin's only synchronous standby hangs if it is reset while a commit waits",
+            withExceptions = TimeoutException.class)
+    void aNewSlotDoesNotWaitForWritersThatWaitForTheSource()
+            throws ExecutionException, InterruptedException, TimeoutException {
+        server.pause();
+        stall("*", "INSERT INTO u VALUES (1)");
+        server.sources.reset("source");
+
+        server.declare("t", "u");
+
+        assertThat(commit.get(10, TimeUnit.SECONDS)).isTrue();
+    }
+
+    private Connection openTransaction() throws SQLException {
+        Connection connection = server.connect();
+        connection.setAutoCommit(false);
+        Postgres.query(connection, "SELECT txid_current()");
+        return connection;
+    }
+
+    private void awaitCopyBehind(Connection transaction) throws SQLException {
+        String pid = Postgres.query(transaction, "SELECT pg_backend_pid()")
+                .getFirst()
+                .getFirst();
+        eventually(() -> assertThat(server.query(
+                        "SELECT pid FROM pg_stat_replication WHERE %s = ANY (pg_blocking_pids(pid))".formatted(pid)))
+                .isNotEmpty());
     }
 
     private void stall(String standbys, String sql) {

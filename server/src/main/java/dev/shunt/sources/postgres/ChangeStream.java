@@ -69,7 +69,7 @@ final class ChangeStream {
             } else {
                 MessageLimit.impose(connection, sink.maxRecordBytes());
             }
-            try (var stream = new SlotStream(open(connection, from))) {
+            try (var stream = new SlotStream(open(connection, position.slot(), server.publication(), from))) {
                 while (true) {
                     step(stream);
                 }
@@ -83,17 +83,17 @@ final class ChangeStream {
         }
     }
 
-    private PGReplicationStream open(Connection connection, long from) throws SQLException {
+    static PGReplicationStream open(Connection connection, String slot, String publication, long from)
+            throws SQLException {
         return connection
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .replicationStream()
                 .logical()
-                .withSlotName(position.slot())
+                .withSlotName(slot)
                 .withStartPosition(LogSequenceNumber.valueOf(from))
                 .withSlotOption("proto_version", 1)
-                .withSlotOption(
-                        "publication_names", Server.quote(server.publication()).replace("'", "''"))
+                .withSlotOption("publication_names", Server.quote(publication).replace("'", "''"))
                 .withStatusInterval((int) TICK.toMillis(), TimeUnit.MILLISECONDS)
                 // Otherwise the driver confirms places of its own accord, which the log may never learn of.
                 .withAutomaticFlush(false)
@@ -260,8 +260,8 @@ final class ChangeStream {
             gaps.outdate();
         }
         // A copy is committed at its own place, or changes that come faster than copies would keep every one from
-        // landing.
-        long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
+        // landing. That is past if the stream has gone on meanwhile, to a reading's place or behind a hidden edit.
+        long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty() && !isAhead).orElse(changes.appliedUpTo());
         Optional<Position> next = gaps.review(position.at(lsn, changes.last()))
                 .map(judged ->
                         beforeStop.map(place -> place.vouchedForBy(judged)).orElse(judged));
