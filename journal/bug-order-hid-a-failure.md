@@ -32,7 +32,10 @@ We did not compute the key on a read, as one of a few rows would then hide the f
 
 **Cost.** A store of groups for each side. The error shows the key and the extremes of the groups in place of a row.
 
-**Still open**, with `norIfThatOrderIsNoArithmetic`: groups save nothing if both sides have as many as rows. So it is for `(a.x || b.y)::int`, a product of doubles, or a join by an inequality.
+The review of this fix found that `ORDER BY (a.n::text || b.k)::int` answered for `1` and `1.0`, which made one group. A side is now not grouped by a column whose equal values can be told apart
+(`FailingRowsTest.anOrderOverManyPairsTellsEqualValuesApart`), so its rows are paired one by one.
+
+**Still open**, with `norIfThatOrderIsNoArithmetic`: groups save nothing if both sides have as many as rows. So it is for `(a.x || b.y)::int`, arithmetic that reads a side twice, a product of doubles, or a join by an inequality.
 A condition on the time that can fail, reads both sides or stands in an `ON` is still joined with the clock for every pair.
 
 ## The order of a subquery

@@ -496,6 +496,24 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
         rowsThatAreLeftOutFailNothing(query);
     }
 
+    @Test
+    void anOrderOverManyPairsTellsEqualValuesApart() throws SQLException {
+        String table = "CREATE TABLE weights (id INT PRIMARY KEY, customer INT, kilos NUMERIC);";
+        String view = """
+CREATE MATERIALIZED VIEW v AS SELECT w.id, o.id AS o FROM weights w JOIN orders o USING (customer) ORDER BY (w.kilos::text || o.code)::int
+""";
+        try (Connection postgres = loaded()) {
+            Postgres.execute(postgres, table);
+            try (var rig = new PlannerRig(postgres, List.of(new SourceFile("graph.sql", TABLES + table + view)))) {
+                rig.mirror("INSERT INTO weights VALUES (1, 1, 1), (2, 1, 1.0)");
+                assertThatThrownBy(() -> rig.read("v")).isInstanceOf(SqlException.class);
+
+                rig.mirror("DELETE FROM weights WHERE id = 2");
+                rig.verify("once it is gone");
+            }
+        }
+    }
+
     /** The row that is written is the only one for which the key fails, and only once it has a partner. */
     @ParameterizedTest
     @CsvSource(

@@ -13,6 +13,7 @@ import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Term.Leaf;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.value.Type;
@@ -131,7 +132,10 @@ final class GroupedHazard {
         List<Leaf> read =
                 readOutside(side, operand.map(MonotonicOperand::formula).orElse(formula));
         List<Term> grouping = own.restate(List.<Term>copyOf(read));
-        if (multiplies(own.rows()) || Dependencies.of(own.rows(), grouping).fixesRow()) {
+        // A group of 1 and 1.0 would keep just one of them, and the formula may fail for the other.
+        if (!read.stream().allMatch(TermLogic::equalMeansSame)
+                || multiplies(own.rows())
+                || Dependencies.of(own.rows(), grouping).fixesRow()) {
             return;
         }
         Optional<Term> value = operand.map(found -> own.restate(Terms.from(found.value(), leaves)));
