@@ -48,3 +48,18 @@ One of the 112 is left, whose join on `(tenant, name)` is on no key. Without sta
 The views that version 1 has planned have right rows, and are read meanwhile (`SemanticsTest.oneOfTheFirstPlannerIsReadUntilThen`).
 Only at feature level 1, or if the coordinator is lost before they are replaced, are they withheld unless their form proves that.
 A live view may keep the order of joins that it has, as no other is cheaper to build. Drop and create one that stores such a product.
+
+## A link table
+**How it showed.** The review of that fix joined `users`, `grants` and `documents`, each by the tenant and one more column of the key of `grants`. With 4,000 rows in each the view was set aside.
+Before the fix, the names of the tables had decided whether it was.
+
+**Cause.** Both joins that were written are on a part of a key, so they came after the one that follows from them: users with documents, on the tenant alone.
+
+**Fix.** A join comes later still if another is on the same terms and more (`JoinKeys.isPartOfAnother`). Of the joins on a part of a key, those on its first column alone come last. A group's key counts as a table's does.
+
+**Test.** `JoinsByTenantTest.aJoinThroughALinkTableIsNoProduct`.
+
+**Cost.** Without statistics this is still a guess. We drew 4,700 views of three to five tables with one tenant. Against `2bf98133`, about 300 lost a product and five gained one.
+Those five join five tables, in a ring or with a key that can fail, and three of them had a product before. With the old order of joins put back, and the checks as they are now, at least 19 were worse.
+
+**Still open**, with `norIsARingOfJoinsOnNoKeys`: in a ring of joins on one column each, nothing tells which is the tenant.

@@ -62,6 +62,10 @@ But 51 now answer where all four fail, as [the join drops the row first](#where-
 
 **Cost.** Such a view stores the table's distinct keys and one more join, and an upgrade builds it again.
 
+**A tenant's first row.** The review of this fix joined `closures` on `(firm, depot)`, with the depot from the subquery. The guard knew only the firm, so a firm's first closure, or the loss of its last,
+sent all its 200,000 parcels through the subquery. That took 20 s, and the view was set aside. A table of whose key only a part is known now guards just the rows for which a key of the subquery fails (`LateralChain.keys`).
+The others look nothing up. `JoinsByTenantTest.theFirstRowOfAFirmDoesNotSendAllItsOthersThroughASubquery` shows it. Such a table no longer guards the rest of the subquery.
+
 **Still open**, with `aJoinByAnInequalityGuardsTheKeyOfALateralSubquery`: a table that no equality ties to the left side guards nothing, as each write to it would have to look at all rows.
 Nor does a query that can fail itself or uses the time, or a left join. Nothing is moved past a function in `FROM`, a grouping or a set operation.
 

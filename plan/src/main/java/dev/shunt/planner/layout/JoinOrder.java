@@ -12,6 +12,7 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,10 @@ final class JoinOrder {
         MANY_MATCHES,
         /** A later join brings the rest of the key. What there is of it, such as a tenant, may match nearly every row. */
         PART_OF_A_KEY,
+        /** The same, and what there is of the key is its first column, where a tenant usually is. */
+        START_OF_A_KEY,
+        /** Another join is on the same terms and more, which would be needless if these told much. */
+        PART_OF_ANOTHER_JOIN,
         CROSS_PRODUCT
     }
 
@@ -67,6 +72,7 @@ final class JoinOrder {
     private static final long BYTES_OF_A_PART = 400;
 
     private final Rows rows;
+    private final JoinKeys keys;
     private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
     private final List<Instance> inner;
     private final List<Instance> attachments;
@@ -82,6 +88,7 @@ final class JoinOrder {
 
     JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
         this.rows = rows;
+        this.keys = new JoinKeys(rows);
         this.groupKeys = groupKeys;
         this.inner =
                 rows.instances().stream().filter(each -> !each.isAttachment()).toList();
@@ -201,7 +208,7 @@ final class JoinOrder {
         return rows.conditions().stream()
                 .filter(Terms::isEquality)
                 .map(condition -> List.copyOf(Terms.leaves(condition)))
-                .anyMatch(leaves -> holdsOneOf(Set.of(lookup), leaves) && !supplies(near, leaves));
+                .anyMatch(leaves -> JoinKeys.holdsOneOf(Set.of(lookup), leaves) && !keys.supplies(near, leaves));
     }
 
     /** A store can follow a test that only compares its rows with the time. */
@@ -269,7 +276,7 @@ final class JoinOrder {
         do {
             before = host.size();
             attachments.stream()
-                    .filter(each -> !taken.contains(each) && supplies(host, each.anchors()))
+                    .filter(each -> !taken.contains(each) && keys.supplies(host, each.anchors()))
                     .forEach(host::add);
         } while (host.size() > before);
     }
@@ -330,7 +337,7 @@ final class JoinOrder {
         }
         for (Set<Instance> host : joined) {
             unattached.stream()
-                    .filter(instance -> supplies(host, instance.anchors()))
+                    .filter(instance -> keys.supplies(host, instance.anchors()))
                     .forEach(instance -> steps.add(attach(host, instance)));
         }
         Step step = steps.stream()
@@ -360,12 +367,26 @@ final class JoinOrder {
         if (Dependencies.findsOneRow(rows, left, right)) {
             return Cost.LOOKUP;
         }
-        return awaitsKey(left, right) || awaitsKey(right, left) ? Cost.PART_OF_A_KEY : Cost.MANY_MATCHES;
+        return Collections.max(List.of(costOfFinding(left, right), costOfFinding(right, left)));
     }
 
-    /** Whether all other instances would give the primary keys of the side's tables, though these do not. */
+    private Cost costOfFinding(Set<Instance> side, Set<Instance> joined) {
+        Set<Term> key = keys.of(side, joined);
+        if (keys.isPartOfAnother(key)) {
+            return Cost.PART_OF_ANOTHER_JOIN;
+        }
+        if (!awaitsKey(side, joined)) {
+            return Cost.MANY_MATCHES;
+        }
+        return keys.isFirstColumn(key, side) ? Cost.START_OF_A_KEY : Cost.PART_OF_A_KEY;
+    }
+
+    /** Whether all other instances would give the keys of the side's tables and groups, though these do not. */
     private boolean awaitsKey(Set<Instance> side, Set<Instance> joined) {
-        return side.stream().allMatch(instance -> instance.isAttachment() || instance.atom() instanceof Atom.Table)
+        return side.stream()
+                        .allMatch(instance -> instance.isAttachment()
+                                || instance.atom() instanceof Atom.Table
+                                || instance.atom() instanceof Atom.Group)
                 && !Dependencies.findsOneRow(rows, joined, side)
                 && Dependencies.findsOneRow(rows, allBut(List.copyOf(side)), side);
     }
@@ -415,27 +436,6 @@ final class JoinOrder {
     }
 
     private boolean connected(Set<Instance> left, Set<Instance> right) {
-        for (List<Term.Leaf> members : rows.classes()) {
-            if (holdsOneOf(left, members) && holdsOneOf(right, members)) {
-                return true;
-            }
-        }
-        return rows.conditions().stream()
-                .anyMatch(condition -> condition instanceof Term.Call call
-                        && Terms.isEquality(call)
-                        && ((computes(left, call.argument(0)) && computes(right, call.argument(1)))
-                                || (computes(right, call.argument(0)) && computes(left, call.argument(1)))));
-    }
-
-    private boolean computes(Set<Instance> instances, Term term) {
-        return !(term instanceof Term.Literal) && supplies(instances, List.copyOf(Terms.leaves(term)));
-    }
-
-    private boolean supplies(Set<Instance> instances, List<Term.Leaf> leaves) {
-        return leaves.stream().allMatch(leaf -> holdsOneOf(instances, rows.classOf(leaf)));
-    }
-
-    private static boolean holdsOneOf(Set<Instance> instances, List<Term.Leaf> leaves) {
-        return leaves.stream().anyMatch(leaf -> instances.contains(leaf.instance()));
+        return !keys.of(left, right).isEmpty();
     }
 }

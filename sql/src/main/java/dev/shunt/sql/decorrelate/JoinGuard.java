@@ -21,30 +21,41 @@ import java.util.List;
  */
 final class JoinGuard {
     private final Relation rows;
+    private final Expression atRisk;
     private final Relation table;
     private final List<Expression> ownKeys = new ArrayList<>();
     private final List<Expression> tableKeys = new ArrayList<>();
     private final List<Expression> filters = new ArrayList<>();
 
-    private JoinGuard(Relation rows, Relation table) {
+    private JoinGuard(Relation rows, Expression atRisk, Relation table) {
         this.rows = rows;
+        this.atRisk = atRisk;
         this.table = table;
     }
 
-    /** The conditions are over the rows and then the table. Gives the rows themselves if none is of use. */
-    static Relation applied(Relation rows, Relation table, List<Expression> conditions) {
+    /**
+     * The conditions are over the rows and then the table. Gives the rows themselves if none is of use.
+     *
+     * @param atRisk the rows to guard. The others stay, and look nothing up
+     */
+    static Relation applied(Relation rows, Expression atRisk, Relation table, List<Expression> conditions) {
         // A failure in the table would take keys from it.
-        if (Relations.canFail(table)
+        if (atRisk.equals(Expression.FALSE)
+                || Relations.canFail(table)
                 || JoinedPart.hasProduct(table)
                 || ClockTables.isNeededBy(table)
                 || !Relations.parameters(table).isEmpty()) {
             return rows;
         }
-        var guard = new JoinGuard(rows, table);
+        var guard = new JoinGuard(rows, atRisk, table);
         conditions.stream()
                 .filter(condition -> Relations.leaves(condition).noneMatch(Expression.Parameter.class::isInstance))
                 .forEach(guard::add);
         return guard.ownKeys.isEmpty() ? rows : guard.guarded();
+    }
+
+    static Expression anyFails(List<Expression> keys, Relation rows) {
+        return Expressions.or(failures(keys, rows));
     }
 
     private void add(Expression condition) {
@@ -76,11 +87,14 @@ final class JoinGuard {
         List<Expression> found = Relations.shift(Relations.columns(keys), width(rows));
         var equalities = new ArrayList<Expression>();
         for (int i = 0; i < found.size(); i++) {
-            equalities.add(TypedCalls.test(Function.EQUAL, lenient(ownKeys.get(i), rows), found.get(i)));
+            equalities.add(TypedCalls.test(Function.EQUAL, ifAtRisk(lenient(ownKeys.get(i), rows)), found.get(i)));
         }
         Relation joined = new Relation.Join(JoinKind.LEFT, rows, keys, Expressions.and(equalities));
         var stays = new ArrayList<>(List.of(Expressions.not(TypedCalls.isNull(found.getFirst()))));
         stays.addAll(failures(ownKeys, rows));
+        if (!atRisk.equals(Expression.TRUE)) {
+            stays.add(Expressions.not(atRisk));
+        }
         List<Expression> ofTable = failures(tableKeys, table);
         if (ofTable.isEmpty()) {
             return Relations.firstColumns(new Relation.Filter(joined, Expressions.or(stays)), width(rows));
@@ -91,6 +105,13 @@ final class JoinGuard {
         stays.add(new Expression.Column(width(joined), Type.BOOLEAN));
         return Relations.firstColumns(
                 new Relation.Join(JoinKind.INNER, joined, fails, Expressions.or(stays)), width(rows));
+    }
+
+    private Expression ifAtRisk(Expression key) {
+        return atRisk.equals(Expression.TRUE)
+                ? key
+                : new Expression.Call(
+                        Function.CASE, List.of(atRisk, key, new Expression.Constant(null, key.type())), key.type());
     }
 
     private static Expression lenient(Expression key, Relation input) {

@@ -5,12 +5,15 @@ import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.logic.Facts;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A FROM, taken apart into the join of a LATERAL subquery whose key can fail, and the steps that follow it. Every expression is
@@ -64,6 +67,52 @@ record LateralChain(Relation.Join lateral, List<Step> steps, List<Expression> co
                 .anyMatch(operator -> LateralInputs.isChecked(operator)
                         || ((isDomain(operator) || (operator instanceof Relation.Join join && isDomain(join.left())))
                                 && operator.expressions().stream().anyMatch(Facts::canFail)));
+    }
+
+    /** What the subquery computes from a row on its left alone, as far as it is in a key. They are over that row. */
+    List<Expression> keys() {
+        Relation mark = LateralInputs.withoutChecks(lateral.left());
+        var keys = new ArrayList<Expression>();
+        LateralInputs.checksOf(lateral.left())
+                .forEach(check -> partsOver(mark, check).forEach(keys::add));
+        for (Relation operator : Relations.operators(lateral.right())) {
+            keys.addAll(valuesOf(operator, mark));
+            if (operator instanceof Relation.Join join
+                    && !valuesOf(join.left(), mark).isEmpty()) {
+                partsOver(join.left(), join.condition())
+                        .forEach(part -> keys.add(Expressions.substitute(part, valuesOf(join.left(), mark))));
+            }
+        }
+        return keys.stream()
+                .filter(key ->
+                        !Clock.isIn(key) && Relations.leaves(key).noneMatch(Expression.Parameter.class::isInstance))
+                .distinct()
+                .toList();
+    }
+
+    /** The columns of a domain, over the left side's rows. None if it is no domain of these. */
+    private static List<Expression> valuesOf(Relation domain, Relation mark) {
+        if (!(domain instanceof Relation.Aggregate(Relation input, List<Expression> values, var calls))
+                || !calls.isEmpty()) {
+            return List.of();
+        }
+        if (input instanceof Relation.Project project && project.input().equals(mark)) {
+            return values.stream()
+                    .map(value -> Expressions.substitute(value, project.columns()))
+                    .toList();
+        }
+        return input.equals(mark) ? values : List.of();
+    }
+
+    /** The largest parts of a join's condition that read only its left side. */
+    private static Stream<Expression> partsOver(Relation left, Expression condition) {
+        BitSet read = Expressions.columns(condition);
+        if (read.length() <= Relations.width(left)) {
+            return read.isEmpty() ? Stream.empty() : Stream.of(condition);
+        }
+        return condition instanceof Expression.Call call
+                ? call.arguments().stream().flatMap(argument -> partsOver(left, argument))
+                : Stream.empty();
     }
 
     private static boolean isDomain(Relation relation) {

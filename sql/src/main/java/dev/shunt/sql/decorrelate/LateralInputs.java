@@ -5,6 +5,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.value.Lists;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,13 @@ public final class LateralInputs {
         return left instanceof Relation.Project(Relation.Join join, List<Expression> _) && isMark(join.right())
                 ? withoutChecks(join.left())
                 : left;
+    }
+
+    /** The conditions of a left side's checks. */
+    static List<Expression> checksOf(Relation left) {
+        return left instanceof Relation.Project(Relation.Join join, List<Expression> _) && isMark(join.right())
+                ? Lists.concatenate(checksOf(join.left()), List.of(join.condition()))
+                : List.of();
     }
 
     /** Other rows with the checks of a left side, whose conditions are restated for them. */

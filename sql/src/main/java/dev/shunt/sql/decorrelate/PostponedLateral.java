@@ -149,7 +149,10 @@ public final class PostponedLateral {
         }
     }
 
-    /** A table that stays behind the subquery still drops first the rows for which it has no key. */
+    /**
+     * A table that stays behind the subquery still drops first the rows for which it has no key. If only a part of the key is known,
+     * it drops just those that would fail. Otherwise a tenant's first row in it would send all of the tenant's through the subquery.
+     */
     @SuppressWarnings("ReferenceEquality")
     private void guardBy(Table table) {
         var places = new HashMap<>(positions);
@@ -161,7 +164,8 @@ public final class PostponedLateral {
                 .filter(test -> isKnown(test, table.range()))
                 .map(test -> Expressions.remap(test, places::get))
                 .toList();
-        Relation guarded = JoinGuard.applied(before, table.rows(), conditions);
+        Expression atRisk = needsWhatStaysBehind(table) ? JoinGuard.anyFails(chain.keys(), before) : Expression.TRUE;
+        Relation guarded = JoinGuard.applied(before, atRisk, table.rows(), conditions);
         hasMoved |= guarded != before;
         before = guarded;
     }
