@@ -46,6 +46,9 @@ That tester also suspected a copy that waits for the stream while such a transac
 had brought was then committed as if at the copy's place, where the catalog is not checked. So a `TRUNCATE` of a partition was missed, and old and new rows were seen together. The slot was then ahead of the position, which stopped the source.
 A stream that has confirmed ahead now commits where it stands. `whatComesAfterACopyThatWaitsForAHiddenEditDoesNotPassForAPartOfIt` failed before.
 
+Waiting before each such transaction had a cost, which a tester found where the source is itself a synchronous standby: each such transaction waited for the next status message, so 30 writers that lock their tables
+got 80 through in 30 s, and one waited 21 s. Now that place is sent at once (`SlotStreamTest`), which gave 210 and 6.5 s. They are still taken one at a time: before that fix it was 1,580 and 2 s.
+
 **Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
 
 **Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,

@@ -206,12 +206,12 @@ final class ChangeStream {
      * Lets the server end transactions that cannot be committed before it has. The slot then lacks them, so the log first says that
      * all tables are to be copied again. The next commit takes that back.
      */
-    private void confirmAhead(SlotStream stream) {
+    private void confirmAhead(SlotStream stream) throws SQLException {
         if (!isAhead) {
             sink.commitAlone(position.withoutCopies());
             isAhead = true;
         }
-        stream.confirm(beforeStop.map(Position::lsn).orElse(changes.appliedUpTo()));
+        stream.confirmAtOnce(beforeStop.map(Position::lsn).orElse(changes.appliedUpTo()));
     }
 
     private boolean isStop(long commitLsn) {
