@@ -52,4 +52,4 @@ got 80 through in 30 s, and one waited 21 s. Now that place is sent at once (`Sl
 **Tests.** `SynchronousOriginTest.aTransactionLandsWholeThoughTheSourceIsASynchronousStandby`, and those after it.
 
 **Cost.** Only for a source that may be the standby: one query of `pg_locks` for each transaction, and up to two more commits for one that takes a strong lock on a followed table, or on any partition. If the run ends in between, or the edit needs a copy,
-all its tables are copied. Writers wait while it copies, and [can hang](bug-copy-waits-for-its-own-standby.md), so a source should still not be its origin's only standby.
+all its tables are copied. Such a transaction returns a moment before it is committed here. Writers wait while it copies, and [can hang](bug-copy-waits-for-its-own-standby.md), so a source should still not be its origin's only standby.

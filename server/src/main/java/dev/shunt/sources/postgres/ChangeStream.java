@@ -69,7 +69,7 @@ final class ChangeStream {
             } else {
                 MessageLimit.impose(connection, sink.maxRecordBytes());
             }
-            try (var stream = new SlotStream(open(connection, position.slot(), server.publication(), from))) {
+            try (var stream = new SlotStream(open(connection, from))) {
                 while (true) {
                     step(stream);
                 }
@@ -83,17 +83,17 @@ final class ChangeStream {
         }
     }
 
-    static PGReplicationStream open(Connection connection, String slot, String publication, long from)
-            throws SQLException {
+    private PGReplicationStream open(Connection connection, long from) throws SQLException {
         return connection
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .replicationStream()
                 .logical()
-                .withSlotName(slot)
+                .withSlotName(position.slot())
                 .withStartPosition(LogSequenceNumber.valueOf(from))
                 .withSlotOption("proto_version", 1)
-                .withSlotOption("publication_names", Server.quote(publication).replace("'", "''"))
+                .withSlotOption(
+                        "publication_names", Server.quote(server.publication()).replace("'", "''"))
                 .withStatusInterval((int) TICK.toMillis(), TimeUnit.MILLISECONDS)
                 // Otherwise the driver confirms places of its own accord, which the log may never learn of.
                 .withAutomaticFlush(false)

@@ -60,13 +60,8 @@ final class Copier {
         sink.report(State.COPYING, "waiting for the server's open transactions to end", Optional.empty());
         try (Connection connection = server.connectToCopy()) {
             MessageLimit.impose(connection, sink.maxRecordBytes());
-            long lsn;
-            Map<Origin, Coverage> coverages;
-            try (var standIn = new StandIn(server, position.slot())) {
-                standIn.start();
-                lsn = beginSnapshot(connection);
-                coverages = lock(unfinished, connection);
-            }
+            long lsn = beginSnapshot(connection);
+            Map<Origin, Coverage> coverages = lock(unfinished, connection);
             for (Origin origin : unfinished) {
                 if (replaces) {
                     sink.truncate(origin.target());
