@@ -12,6 +12,7 @@ But those commits returned while only the origin had them, for as long as any ol
 A failover could then lose what the origin had confirmed as replicated, which is worse than the hang. To confirm on the source's own slot has the same flaw, and voids the other tables' copies.
 
 **Open.** The copy needs those transactions to end, and they need to be confirmed, before it can have their rows. The `LOCK` case came with the fix for hidden edits, which stays, as the old bug was a wrong answer.
+A later tester saw the same hang before any copy, also in earlier releases: to read a table's row filter takes a lock, which a waiting `TRUNCATE` holds.
 Clear `synchronous_standby_names`, or cancel the commits that wait.
 
 **Tests.** `SynchronousOriginTest.aCopyDoesNotWaitForWritersThatWaitForTheSource` and `aNewSlotDoesNotWaitForWritersThatWaitForTheSource` are expected to fail.
