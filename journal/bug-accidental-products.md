@@ -63,3 +63,6 @@ Before the fix, the names of the tables had decided whether it was.
 Those five join five tables, in a ring or with a key that can fail, and three of them had a product before. With the old order of joins put back, and the checks as they are now, at least 19 were worse.
 
 **Still open**, with `norIsARingOfJoinsOnNoKeys`: in a ring of joins on one column each, nothing tells which is the tenant.
+
+**One more join on the link's whole key** brought the product back, as the tester of that repair found. Each neighbour's part was then a part of another key too, and tied with the tenant alone.
+Among such joins, the one whose key is a part of the fewest others now comes first. `JoinsByTenantTest.norIsItIfTheLinkIsAlsoJoinedOnItsWholeKey` failed before. Of that tester's 600 trees, 77 are now better than at `2bf98133`, and none is worse.

@@ -38,6 +38,17 @@ CREATE TABLE closures (firm INT, depot INT, PRIMARY KEY (firm, depot));
                         + join);
     }
 
+    /** Then each neighbour's part is itself only a part of another join's key. */
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void norIsItIfTheLinkIsAlsoJoinedOnItsWholeKey(String join) throws SQLException {
+        assertNoProduct("""
+SELECT p.id, r.id AS route, t.depot FROM stops s JOIN parcels p ON s.firm = p.firm AND s.route = p.route
+JOIN routes r ON r.firm = s.firm AND r.depot = s.depot
+%s stops t ON t.firm = s.firm AND t.route = s.depot AND t.depot = s.route
+""".formatted(join));
+    }
+
     @Test
     @ExpectedToFail(
             value = "In a ring of joins on no keys, nothing tells which of them is on the tenant",

@@ -39,11 +39,13 @@ final class JoinKeys {
     }
 
     /**
-     * Whether some two instances are joined by all of this key and more. If users and documents are each joined with grants by the
+     * How many keys, by which some two instances are joined, have all of this one and more. If users and documents are each joined with grants by the
      * tenant and a column of their own, then the tenant alone joins users with documents.
      */
-    boolean isPartOfAnother(Set<Term> key) {
-        return compositeKeys().stream().anyMatch(other -> other.size() > key.size() && other.containsAll(key));
+    long countWider(Set<Term> key) {
+        return compositeKeys().stream()
+                .filter(other -> other.size() > key.size() && other.containsAll(key))
+                .count();
     }
 
     /** Whether it is no more than the first column of a longer key of one of the side's instances. */

@@ -48,7 +48,9 @@ final class JoinOrder {
         CROSS_PRODUCT
     }
 
-    private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
+    /** @param widerKeys how many other joins' keys have all of this one's. A tenant alone is a part of the most */
+    private record Step(
+            Cost cost, long widerKeys, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
         /** An aggregate changes whenever any of its rows does, so it should pass through few stores. */
         int derived() {
             return (int) Stream.concat(left.stream(), right.stream())
@@ -342,6 +344,7 @@ final class JoinOrder {
         }
         Step step = steps.stream()
                 .min(Comparator.comparing(Step::cost)
+                        .thenComparingLong(Step::widerKeys)
                         .thenComparingInt(Step::size)
                         .thenComparingInt(Step::derived)
                         .thenComparingInt(this::tablesBeneath)
@@ -357,7 +360,11 @@ final class JoinOrder {
     private Step join(Set<Instance> left, Set<Instance> right) {
         Set<Instance> reach = reach(left);
         reach.addAll(reach(right));
-        return new Step(cost(left, right), reach.size(), left, right, Optional.empty());
+        Cost cost = cost(left, right);
+        long widerKeys = cost == Cost.PART_OF_ANOTHER_JOIN
+                ? Math.max(keys.countWider(keys.of(left, right)), keys.countWider(keys.of(right, left)))
+                : 0;
+        return new Step(cost, widerKeys, reach.size(), left, right, Optional.empty());
     }
 
     private Cost cost(Set<Instance> left, Set<Instance> right) {
@@ -372,7 +379,7 @@ final class JoinOrder {
 
     private Cost costOfFinding(Set<Instance> side, Set<Instance> joined) {
         Set<Term> key = keys.of(side, joined);
-        if (keys.isPartOfAnother(key)) {
+        if (keys.countWider(key) > 0) {
             return Cost.PART_OF_ANOTHER_JOIN;
         }
         if (!awaitsKey(side, joined)) {
@@ -395,7 +402,7 @@ final class JoinOrder {
         Cost cost = instance.anchors().isEmpty()
                 ? Cost.CROSS_PRODUCT
                 : attachment(instance).multiplies() ? Cost.MANY_MATCHES : Cost.LOOKUP;
-        return new Step(cost, reach(host).size(), host, Set.of(instance), Optional.of(instance));
+        return new Step(cost, 0, reach(host).size(), host, Set.of(instance), Optional.of(instance));
     }
 
     /** The more tables a side is made of, the likelier a write or an edit is to change it, so the later it comes. */
