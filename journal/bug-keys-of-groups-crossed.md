@@ -34,3 +34,24 @@ The rule above missed none there, nor in 3,000 more graphs of `40f579d` and `1c1
 **Costs.** Right views are withheld until they are built again, if they store such a join in a graph that has been changed, or share the side that is set aside.
 Of larkspur, parcels and bramble as each earlier build first plans them, that is none. After their changes it is one of larkspur's, `backhaul_opportunities`, which ranks a join of corridors with their reverses.
 At level 1 a migration that builds on such a view is rolled back. The first coordinator plans the graph once or twice more, and each epoch at level 1 has some 50 bytes more.
+
+## A join that an edit removed
+This is still open.
+
+**How it showed.** A tester of upgrades gave a view with a crossed `EXISTS` another aggregate, and then removed the `EXISTS`, all under `2bf98133`.
+After the upgrade nothing was set aside, and the view was still wrong. So it was with `NOT EXISTS`, with a filtered join, and from `40f579d`.
+
+**Cause.** The first edit gave the store the right join and left it its rows. The second patched a fork of it by that join. `CrossedJoins` suspects only a store that has such a join now.
+
+**What we tried.** We ran two rules over that case, and over the examples with all their changes as `2bf98133` plans them. Neither is in the code.
+- *The version alone* has nothing to go by. A fork forgets its origin at the swap, and its label has the identities of a store that was filled afresh. The prior version has the join only until the next edit.
+- *Suspect every view that the history reports as forked*, with its readers. That finds the case, but withholds 55 of larkspur's 243 views, 39 of parcels' 64 and 33 of bramble's 49, all of them right.
+- *Suspect those only if the text before the fork stored such a join.* That finds the case, and withholds none of the examples. It is the one to build on, but as it stands it is neither complete nor cheap:
+  - The history names views, not stores. A later change of metadata hands the store to another name, as a rename did in our trial, and the report says only that one view was dropped and one created.
+  - The history has the last 200 migrations and 8 million characters of edits. For anything older the choice is again between missing it and withholding every store.
+  - Each text must be put together from the edits and planned, before the first coordinator adopts the graph. One of larkspur's size took nearly 3 s on a busy machine, so a full history could take minutes, and again after a failover in that time.
+
+**The way out.** `shunt verify` names these views. An edit with `--full-refresh` mended one, and so did dropping it with `--retain 0` and adding it again.
+`--full-refresh` without an edit does nothing. A plain drop, which the documents used to advise, retains the store, and the view comes back with the same rows.
+
+**Test.** `CrossedJoinsTest.aViewIsRightOrStoppedThoughAnEditHasRemovedItsJoin`, which is expected to fail. It runs the three plans of `2bf98133`.

@@ -22,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of the joins that 2bf98133 has crossed. The text of its versions lies beside them. */
 class CrossedJoinsTest {
@@ -65,6 +66,34 @@ class CrossedJoinsTest {
             assertThat(read("read_directly", engine, plan.next())).isEqualTo("[[1, 10], [2, 200], [3, 3000]]");
             assertThat(read("below", engine, plan.next())).isEqualTo("[[76000, 1]]");
             assertThat(read("checked", engine, plan.next())).isEqualTo("[[2], [null], [null]]");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A patch that removed a crossed join kept its rows, and the version has no trace of the join",
+            withExceptions = AssertionError.class)
+    void aViewIsRightOrStoppedThoughAnEditHasRemovedItsJoin() throws IOException {
+        GraphVersion first = plan("2bf98133-unjoined-1").next();
+        Plan last = plan("2bf98133-unjoined-3");
+
+        try (EngineRig engine = EngineRig.inMemory(1, 2, 1)) {
+            Catalog.Writable trips = first.catalog().tables().get("trips");
+            Catalog.Writable lanes = first.catalog().tables().get("lanes");
+            engine.write(
+                    first.dataflow(),
+                    List.of(
+                            EngineRig.upsert(trips, 1L, 1L, 3L, 10L),
+                            EngineRig.upsert(lanes, 1L, 3L, 1L, 4_000L),
+                            EngineRig.upsert(lanes, 2L, 1L, 3L, 300L)));
+            for (Plan edit : List.of(plan("2bf98133-unjoined-2"), last)) {
+                engine.fill(edit.transition(), 10_000);
+                engine.write(edit.next().dataflow(), List.of());
+            }
+
+            if (!stoppedViews(last.next()).contains("tolls")) {
+                assertThat(read("tolls", engine, last.next())).isEqualTo("[[1, 4000, 4003], [3, 300, 301]]");
+            }
         }
     }
 
@@ -114,6 +143,11 @@ class CrossedJoinsTest {
         return Codec.decodeCompressed(
                 Files.readAllBytes(Path.of("engine/src/test/resources/versions", name + ".version")),
                 GraphVersion.class);
+    }
+
+    private static Plan plan(String name) throws IOException {
+        return Codec.decodeCompressed(
+                Files.readAllBytes(Path.of("engine/src/test/resources/versions", name + ".plan")), Plan.class);
     }
 
     private static List<StoreId> stopped(GraphVersion version) {

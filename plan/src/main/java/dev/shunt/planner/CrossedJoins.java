@@ -50,7 +50,7 @@ public final class CrossedJoins {
                 .forEach(design -> designs.put(design.shape().id(), design));
     }
 
-    /** Once these and all that they feed have been built again, no view has rows of such a join. */
+    /** They must be built again with all that they feed. A store from which a patch has removed the join is not found. */
     public static Set<StoreId> storesToStop(GraphVersion version, Planner planner, int firstFreeNumber) {
         return foundByAll(version, planner, firstFreeNumber, CrossedJoins::storesToStop);
     }
