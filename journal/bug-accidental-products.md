@@ -55,7 +55,7 @@ Before the fix, the names of the tables had decided whether it was.
 
 **Cause.** Both joins that were written are on a part of a key, so they came after the one that follows from them: users with documents, on the tenant alone.
 
-**Fix.** A join comes later still if another is on the same terms and more (`JoinKeys.isPartOfAnother`). Of the joins on a part of a key, those on its first column alone come last. A group's key counts as a table's does.
+**Fix.** A join comes later still if another is on the same terms and more (`JoinKeys.countWider`). Of the joins on a part of a key, those on its first column alone come last. A group's key counts as a table's does.
 
 **Test.** `JoinsByTenantTest.aJoinThroughALinkTableIsNoProduct`.
 
