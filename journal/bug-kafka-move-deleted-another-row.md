@@ -18,6 +18,7 @@ The earlier test of moves had records without such a key, and so demanded deleti
 
 ## What is left
 The old row stays, as in earlier releases, if the record has no key or a bare one, the table lacks a column of that key, or `before` is not whole. `aRowMovesThoughItsOriginHasNoKey` shows it.
+It also stays if `before` differs from the row here, as a tester found: the origin has added a column with a default since it sent the row, or the row's last change was rejected.
 To tell such rows apart, the source would have to store the origin's key with each, and an origin may have none.
 
 Also as before, Kafka keeps no order between the records of two rows that have the table's key in turn, so a late one can overwrite or delete the newer row.

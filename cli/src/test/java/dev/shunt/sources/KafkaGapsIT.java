@@ -56,6 +56,8 @@ class KafkaGapsIT {
             CREATE TABLE outlived (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE doubted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE cramped (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE littered (id INT PRIMARY KEY, v INT, body TEXT);
+            CREATE TABLE tainted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE strict_one (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE blocked (id INT PRIMARY KEY);
@@ -443,6 +445,37 @@ class KafkaGapsIT {
         rig.admin.resetSource("source");
         change("cramped", 601, "5000000000", LEFT_OUT);
         rig.awaitRows("SELECT count(*) FROM cramped WHERE v = 5000000000 AND body = 'old'", "601");
+    }
+
+    @Test
+    void soItDoesThoughTheRejectedInsertOfAnotherRowHasExpired() throws Exception {
+        assertThat(firstRowOnceMendedBesideAnExpiredRejectOf(4, "littered")).isEqualTo("1 5000000000 old");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Once the rejected update of one row has expired, a reset mends no row that needs its old large value",
+            withExceptions = AssertionError.class)
+    void soItDoesThoughTheRejectedUpdateOfAnotherRowHasExpired() throws Exception {
+        assertThat(firstRowOnceMendedBesideAnExpiredRejectOf(2, "tainted")).isEqualTo("1 5000000000 old");
+    }
+
+    private static String firstRowOnceMendedBesideAnExpiredRejectOf(int id, String table) throws Exception {
+        broker.createTopic(table, 1);
+        change(table, 1, "1", "old");
+        change(table, 2, "1", "other");
+        change(table, id, "1.5", "unreadable");
+        change(table, 1, "5000000000", LEFT_OUT);
+        follow(table, Format.DEBEZIUM);
+        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE '%s%%'".formatted(table), "2");
+        broker.deleteRecordsBefore(table, 3);
+
+        graph = graph.replace(table + " (id INT PRIMARY KEY, v INT", table + " (id INT PRIMARY KEY, v BIGINT");
+        rig.cluster.apply(graph);
+        rig.admin.resetSource("source");
+        change(table, 3, "1", "last");
+        return firstRowOnceAllIsRead(table);
     }
 
     @Test

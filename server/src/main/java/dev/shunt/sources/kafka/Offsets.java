@@ -18,7 +18,7 @@ record Offsets(Map<Integer, Topic> tables) {
      * @param begunAtMillis when it was last read from its beginning
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
      * @param lastSentMillis by partition, when the last record that was read had been sent, or else when reading it began
-     * @param staleFrom by partition, the offset from which another reading would find all the table's stale rows again. Empty if
+     * @param staleFrom by partition, the offset from which another reading would find all the stale rows that the table holds. Empty if
      *     that is not known
      */
     record Topic(

@@ -191,8 +191,23 @@ final class TopicProgress {
         } else if (!sink.hasStaleRows(target)) {
             staleFrom = Optional.of(new TreeMap<>());
         }
-        staleFrom.ifPresent(offsets -> offsets.merge(record.partition(), record.offset(), Math::min));
+        staleFrom
+                .filter(offsets -> record.offset() < offsets.getOrDefault(record.partition(), Long.MAX_VALUE))
+                .filter(_ -> holdsRowOf(record, sink))
+                .ifPresent(offsets -> offsets.put(record.partition(), record.offset()));
         sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
+    }
+
+    /** If not, there is no stale value to take, so another reading need not find this record. */
+    private boolean holdsRowOf(ConsumerRecord<byte[], byte[]> rejected, Sink sink) {
+        try {
+            Object[] key = keyOfRejected(rejected);
+            return sink.hasWritten(target, key)
+                    || sink.committedRow(target, key).isPresent();
+        } catch (Unreadable _) {
+            // No row has a key that is unreadable.
+            return false;
+        }
     }
 
     private Object[] keyOfRejected(ConsumerRecord<byte[], byte[]> record) {
