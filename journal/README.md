@@ -151,6 +151,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [Feature level 2 changed while clusters ran it](bug-level-2-changed.md)
 - [A join crossed the keys of groups](bug-keys-of-groups-crossed.md)
 - [A node's address led elsewhere](bug-addresses-led-elsewhere.md)
+- [A look at a folder kept its node from starting](bug-look-kept-a-node-from-starting.md)
 - [Portals began too late and ended too late](bug-portals.md)
 - [A prepared time changed with the connection's zone](bug-prepared-time-changed-its-zone.md)
 - [D16: a read of `held` that raced with `promote` got the old definition](bug-held-goes-back-a-version.md)

@@ -34,6 +34,7 @@ The rule above missed none there, nor in 3,000 more graphs of `40f579d` and `1c1
 **Costs.** Right views are withheld until they are built again, if they store such a join in a graph that has been changed, or share the side that is set aside.
 Of larkspur, parcels and bramble as each earlier build first plans them, that is none. After their changes it is one of larkspur's, `backhaul_opportunities`, which ranks a join of corridors with their reverses.
 At level 1 a migration that builds on such a view is rolled back. The first coordinator plans the graph once or twice more, and each epoch at level 1 has some 50 bytes more.
+No view is read until that planning ends, once in an upgrade. A tester measured 25 s for 24 views with many joins, on three busy cores. The planner itself took twice as long on that graph as at `2bf98133`.
 
 ## A join that an edit removed
 This is still open.

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Everything that one node keeps on disk. A running node holds its lock. */
@@ -30,8 +32,15 @@ public record NodeFolder(Path path) {
         if (!Files.exists(lockFile())) {
             return false;
         }
-        try (var channel = FileChannel.open(lockFile(), StandardOpenOption.WRITE)) {
-            return channel.tryLock() == null;
+        try (var channel = FileChannel.open(lockFile(), StandardOpenOption.READ)) {
+            return isHeldByANode(channel);
+        }
+    }
+
+    /** A node's lock is exclusive. Whoever only looks takes a shared one for a moment, and so is not mistaken for a node. */
+    private static boolean isHeldByANode(FileChannel channel) throws IOException {
+        try (FileLock look = channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true)) {
+            return look == null;
         }
     }
 
@@ -92,10 +101,15 @@ public record NodeFolder(Path path) {
     /** Takes the folder for this process. */
     FileLock lock() throws IOException {
         Files.createDirectories(path);
-        FileLock lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
-                .tryLock();
-        if (lock == null) {
-            throw new IOException("another node is running in " + path);
+        FileChannel channel = FileChannel.open(
+                lockFile(), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        FileLock lock = channel.tryLock();
+        while (lock == null) {
+            if (isHeldByANode(channel)) {
+                throw new IOException("another node is running in " + path);
+            }
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            lock = channel.tryLock();
         }
         return lock;
     }
