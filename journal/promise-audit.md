@@ -890,3 +890,47 @@ The two commits differ only in documents. The machine's load was 27 to 152 on 32
 
 That tester's own checker found nothing wrong over 24 power cuts, 31 spells of disk errors, and 3,525 statements with 46 changes beside PostgreSQL. One run on a disk that filled left replicas closed.
 Two more testers took the clients and connectors, and the operator's tools. Together the three reported eight new bugs, and further testers then took each fix. Each bug's file says who found it.
+
+## 2027-01-06: two failures on a busy machine
+As reported to the next checker by those who ran them:
+- **`.ci/run` at d5e969e9 failed in `PromisesIT`:** a write was unseen for 10.3 s, at a load of about 130. The test is unchanged.
+- **`promises/run slow` at 7159f3c1 with `--seed 771` broke P3 and P49**, with 11.9 s. A stuttering follower took 11 s to be found. It had four cores, and the load was up to 140.
+
+## 2027-01-06: the whole list at 249b4ee4
+
+Someone who wrote none of the code ran all 36 once, with `--seed 460913`, six at a time, which took 17 minutes. The first eight minutes were beside CI, at a load of up to 213 on 32 cores; after that it was 53 to 142.
+No limit was changed, and nothing was repeated. Later commits were not checked by this run.
+**There was no wrong answer and no lost write in the 31 that ran. 26 held, five broke bounds of time, and five could not start.**
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `crashes`, `pauses`, `steps`, `storm`, `team` | | | | | **Could not start** (bf) |
+| `mixture` | 1,752 | 3,925 | 12 | 29.8, 19.7 | **P3, P5, P10, P25 and P34 broken** (bg) |
+| `slow` | 868 | 2,545 | 13 | 11.2, 18.9 | **P3, P10 and P49 broken** (bh) |
+| `heavy` | 1,466 | 3,204 | 2 | 11.7, 11.4 | **P3, P10 and P26 broken** (bi) |
+| `disks` | 842 | 2,044 | 9 | 11.1, 8.5 | **P10 broken** (bj) |
+| `members` | 734 | 2,045 | 7 | 10.0, 10.8 | **P3 broken** (bk) |
+| The other 13 scenarios | 31,079 | 38,441 | 157 | 9.6, 9.2 | Held |
+| `self_check` | 673 | 729 | 2 | 2.0, 2.6 | Held, and all 30 doctored records were caught |
+| Twelve short probes | | | | | Held |
+
+What follows is from the logs. The load is the likely cause of the delays, but no run on a quiet machine has shown that.
+
+**(bf) Their new clusters were not healthy after the 60 s that the check allows**, so this run says nothing about what only they test. Nodes took up to 25 s to serve, and leaders of the log lost their terms as followers took 3 to 5 s to answer.
+The six clusters that were founded with them or next needed 44 to 59 s.
+
+**(bg) Writers waited up to 29.8 s around a kill of the coordinator**, beside a `COPY` of 438,680 rows. That wait began 10 s before the kill, and the next generation started 7 s after it. Later, beside other `COPY`s, they waited 12 s at a pause and 20.3 s without a fault.
+After a kill of all, views that were set aside had no rebuild for 43 s, as in (be). Two `apply`s had not ended after 240 s, as in (bb): they were queued behind large transactions, and went live 66 and 76 s later.
+
+**(bh) A read of a whole view lacked a write for 18.9 s**, from 8 s before the coordinator began to stutter; it was replaced after 7 s more. Other waits passed 10 s with a stuttering follower and with capped links, and one lag of 13.1 s came before any fault.
+
+**(bi) A heavy write beside a migration held writers for 11.7 s.** Three generations were abandoned in 7 s before its views were set aside. After a kill of all, views had no rebuild for 69 s, as in (be): for 46 s of those there was no coordinator.
+
+**(bj) One transaction waited 11.1 s.** The coordinator was killed a second after it had begun a new generation to move leaders, and its successor's began 4 s later.
+
+**(bk) A view lacked a write for 10.8 s** beside a `COPY`, while the coordinator was drained and another node was paused for 4 s.
+
+### A test that was changed
+The same checker reviewed how 55736acb changed `KafkaSourceIT.anUpdateThatChangesTheKeyMovesItsRowAndNoOther`. The old input was wrong: all rows had one record key, which Debezium never sends.
+The new test has the same changes and expects the same rows, but **it covers less**: only a record key whose columns the table has. A record without a key has a test that is expected to fail; for a bare key, or one that the table lacks, no test asks that the old row goes.
+With the old input the source now gets no further than the first move, which leaves out a large value and finds no row under its new key.
