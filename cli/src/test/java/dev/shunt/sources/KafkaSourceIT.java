@@ -41,6 +41,8 @@ class KafkaSourceIT {
             CREATE TABLE seated (seat INT PRIMARY KEY, id INT, fare NUMERIC(8, 2), tags TEXT[]);
             CREATE TABLE anonymous (seat INT PRIMARY KEY);
             CREATE TABLE keyless (seat INT PRIMARY KEY);
+            CREATE TABLE bare (seat INT PRIMARY KEY);
+            CREATE TABLE lacking (seat INT PRIMARY KEY);
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
             CREATE TABLE spanning (id INT PRIMARY KEY);
@@ -201,6 +203,29 @@ class KafkaSourceIT {
         send("keyless", null, "{\"op\":\"u\",\"before\":{\"seat\":10},\"after\":{\"seat\":11}}");
 
         assertThat(seatsOnceAllIsRead("keyless")).containsExactly("11");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update of the key leaves the old row, if the record's key names no column",
+            withExceptions = AssertionError.class)
+    void orABareOne() throws Exception {
+        assertThat(seatsAfterAMove("bare", "1")).containsExactly("11");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update of the key leaves the old row, if the table lacks a column of the record's key",
+            withExceptions = AssertionError.class)
+    void orOneThatTheTableLacks() throws Exception {
+        assertThat(seatsAfterAMove("lacking", "{\"id\":1}")).containsExactly("11");
+    }
+
+    private List<String> seatsAfterAMove(String topic, String key) throws Exception {
+        broker.createTopic(topic, 1);
+        send(topic, key, "{\"op\":\"c\",\"after\":{\"id\":1,\"seat\":10}}");
+        send(topic, key, "{\"op\":\"u\",\"before\":{\"id\":1,\"seat\":10},\"after\":{\"id\":1,\"seat\":11}}");
+        return seatsOnceAllIsRead(topic);
     }
 
     @Test
