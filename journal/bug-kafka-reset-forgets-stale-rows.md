@@ -27,6 +27,7 @@ With 600 of them, later changes of other rows were rejected too. `2bf98133` mend
 **Test.** `KafkaGapsIT.soItDoesThoughTheRejectedInsertOfAnotherRowHasExpired`.
 
 **Cost.** A lookup for each rejected record, until one is noted for its partition. If a client inserts that row, it supplies large values after a reset, as other rows written by hand do.
+Its tester measured that: 30,000 rejected inserts held up the next good record for 9 to 10 s on three cores, where they had for 1 to 2 s.
 
 ## What is left
 An expired rejected change of a row that the table held still spoils the repair for all stale rows, and over 500 of them for all rows. That lasts until the table has no mark at all, even of a row that it lacks.
