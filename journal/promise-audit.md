@@ -934,3 +934,17 @@ After a kill of all, views that were set aside had no rebuild for 43 s, as in (b
 The same checker reviewed how 55736acb changed `KafkaSourceIT.anUpdateThatChangesTheKeyMovesItsRowAndNoOther`. The old input was wrong: all rows had one record key, which Debezium never sends.
 The new test has the same changes and expects the same rows, but **it covers less**: only a record key whose columns the table has. A record without a key has a test that is expected to fail; for a bare key, or one that the table lacks, no test asks that the old row goes.
 With the old input the source now gets no further than the first move, which leaves out a large value and finds no row under its new key.
+
+## 2027-01-06: the five scenarios that could not start, at 41371393
+This is after the last fix. They ran together with `--seed 552817`, beside the full tests, at a load of up to 186 on 32 cores. **The four that were judged had no wrong answer and no lost write.** The causes of the waits were not traced.
+
+| Scenario | Transactions | Reads | Longest wait to write, and to see, s | Result |
+|---|--:|--:|---|---|
+| `team` | 5,355 | 10,751 | 7.9, 8.5 | Held |
+| `steps` | 2,468 | 3,718 | 10.4, 10.6 | **P3 and P10 broken** |
+| `storm` | 1,557 | 4,721 | 25.3, 18.1 | **P3 and P10 broken** |
+| `crashes` | 2,265 | 6,170 | 27.7, 19.3 | **P3 and P10 broken. P5 and P34 too:** a change with a share of 8% had not ended after 240 s, as in (bd) |
+| `pauses` | | | | Stopped after 580 s, and not judged |
+
+`.ci/run` failed at f30c1b4c, in `MembershipIT`, for [a bug that is now fixed](bug-look-kept-a-node-from-starting.md). It passed at ff24bfe4.
+Still not run: the referee on `larkspur` with faults, a second new seed of its failovers at the full rate, and the whole list on a quiet machine after the last fixes.
