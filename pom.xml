@@ -14,6 +14,7 @@
     <module>engine</module>
     <module>cluster</module>
     <module>server</module>
+    <module>upgrade</module>
     <module>client</module>
     <module>bench</module>
     <module>cli</module>

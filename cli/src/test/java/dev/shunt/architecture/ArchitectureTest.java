@@ -42,14 +42,28 @@ class ArchitectureTest {
 
     @Test
     void eachLibraryStaysBehindOnePackage() {
-        assertThat(usersOf("org.apache.ratis")).containsOnly("log");
+        assertThat(usersOf("org.apache.ratis")).containsOnly("log", "upgrade");
         assertThat(usersOf("io.netty")).containsOnly("transport", "console");
         assertThat(usersOf("org.eclipse.elk")).containsOnly("console");
         assertThat(usersOf("io.prometheus")).containsOnly("console");
-        assertThat(usersOf("org.rocksdb")).containsOnly("storage");
+        assertThat(usersOf("org.rocksdb")).containsOnly("storage", "upgrade");
         assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
         assertThat(usersOf("org.bouncycastle")).containsOnly("security");
         assertThat(usersOf("picocli")).containsOnly("cli");
+    }
+
+    /** The live formats change, and what released builds stored does not. */
+    @Test
+    void theReaderOfReleasedFoldersUsesOnlyFrozenCodecs() {
+        String reader = ROOT + "upgrade.released";
+        assertThat(CLASSES.stream()
+                        .filter(type -> type.getPackageName().equals(reader))
+                        .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                        .map(use -> use.getTargetClass().getBaseComponentType())
+                        .filter(type -> type.getPackageName().startsWith(ROOT))
+                        .filter(type -> !type.getPackageName().equals(reader))
+                        .map(JavaClass::getSimpleName))
+                .isSubsetOf("KeyCodec", "RowCodec", "ByteReader", "Partitioner", "Date", "Timestamp");
     }
 
     private static Set<String> usersOf(String library) {
