@@ -1,6 +1,8 @@
 package dev.shunt.admin;
 
 import dev.shunt.value.Since;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,9 +16,16 @@ import java.util.regex.Pattern;
  * @param rejects the table for records that cannot be read; without one, such a record stops the source. With one it
  *     goes on, a gain that was not measured. Off, as the record's row then stays as it was. Name one when a stale row
  *     is better than a stopped feed. No journal entry covers the choice; see docs/sources.md.
+ * @param columns by table and column, the names that the column has had at the origin, if that is not just its own
+ * @param localColumns by table, the columns that do not come from the origin, and take their defaults
  */
 public record SourceSpec(
-        Map<String, String> tables, Optional<String> rejects, Optional<Postgres> postgres, Optional<Kafka> kafka) {
+        Map<String, String> tables,
+        Optional<String> rejects,
+        Optional<Postgres> postgres,
+        Optional<Kafka> kafka,
+        Optional<Map<String, Map<String, List<String>>>> columns,
+        Optional<Map<String, List<String>>> localColumns) {
     public enum Kind {
         POSTGRES,
         KAFKA
@@ -27,10 +36,35 @@ public record SourceSpec(
         require(postgres.isPresent() != kafka.isPresent(), "a source needs either postgres or kafka settings");
         require(Set.copyOf(tables.values()).size() == tables.size(), "two tables of a source have the same origin");
         require(rejects.filter(tables::containsKey).isEmpty(), "rejects need a table of their own");
+        for (String table : localColumns.orElse(Map.of()).keySet()) {
+            require(tables.containsKey(table), "local-columns names " + table + ", which is not in tables");
+        }
+        columns.orElse(Map.of()).forEach((table, names) -> {
+            require(tables.containsKey(table), "columns names " + table + ", which is not in tables");
+            require(!names.containsValue(List.of()), "a column of " + table + " is mapped to no name");
+            require(
+                    Collections.disjoint(
+                            names.keySet(), localColumns.orElse(Map.of()).getOrDefault(table, List.of())),
+                    "a column of " + table + " is both mapped and local");
+        });
+    }
+
+    /** One whose columns all have their own names at the origin. */
+    public SourceSpec(
+            Map<String, String> tables, Optional<String> rejects, Optional<Postgres> postgres, Optional<Kafka> kafka) {
+        this(tables, rejects, postgres, kafka, Optional.empty(), Optional.empty());
     }
 
     public Kind kind() {
         return postgres.isPresent() ? Kind.POSTGRES : Kind.KAFKA;
+    }
+
+    public Map<String, List<String>> mappedColumnsOf(String table) {
+        return columns.orElse(Map.of()).getOrDefault(table, Map.of());
+    }
+
+    public List<String> localColumnsOf(String table) {
+        return localColumns.orElse(Map.of()).getOrDefault(table, List.of());
     }
 
     public record Postgres(
@@ -59,6 +93,8 @@ public record SourceSpec(
     /**
      * {@code decimals} and {@code timestamps} say how to read messages that carry no schema.
      *
+     * @param connector Debezium's: its address in Kafka Connect, or a file with its configuration
+     * @param follows in place of a connector. The tables then promise only what the topics' records say
      * @param filtered whether some of Debezium's changes never reach the topics; a release that does not know it skips it
      */
     public record Kafka(
@@ -73,24 +109,55 @@ public record SourceSpec(
             // transaction
             // then lands in parts if a partition stalls. Turn it on behind a Filter transformation. See
             // journal/bug-kafka-transactions-in-parts.md.
-            @Since(3) Optional<Boolean> filtered) {
+            @Since(3) Optional<Boolean> filtered,
+            Optional<String> connector,
+            Optional<Follows> follows) {
+        /** It leaves out a user and a password. */
+        private static final Pattern CONNECTOR =
+                Pattern.compile("https?://[^/@?#\\s]+(/[^@?#\\s]*)?/connectors/[^/?#\\s]+|/.+");
+
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");
+            require(connector.isEmpty() || follows.isEmpty(), "give connector or follows, not both");
+            require(
+                    connector.stream().allMatch(CONNECTOR.asMatchPredicate()),
+                    "connector must be http://HOST:PORT/connectors/NAME, with no user, password or parameters, or a file's absolute path");
+            require(
+                    connector.isEmpty() || format == Format.DEBEZIUM,
+                    "a connector's records are read with format = \"debezium\"; flattened ones say too little to follow its database");
         }
 
+        /** Whether the tables promise only the records of their topics, and nothing about a database behind those. */
+        public boolean followsOnlyTopics() {
+            return connector.isEmpty();
+        }
+
+        /** One that names no connector, and follows its topics. */
         public Kafka(
                 String brokers,
                 Format format,
                 Optional<String> propertiesFile,
                 Optional<Decimals> decimals,
                 Optional<Timestamps> timestamps) {
-            this(brokers, format, propertiesFile, decimals, timestamps, Optional.empty());
+            this(
+                    brokers,
+                    format,
+                    propertiesFile,
+                    decimals,
+                    timestamps,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.of(Follows.TOPIC));
         }
     }
 
     public enum Format {
         DEBEZIUM,
         JSON
+    }
+
+    public enum Follows {
+        TOPIC
     }
 
     public enum Decimals {

@@ -7,6 +7,7 @@ import dev.shunt.admin.SourceSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,36 @@ class ShuntTomlTest {
                         [sources.s]
                         tables = { t = "t" }
                         postgres = { user = "me", publication = "p", %s }""".formatted(settings)))
+                .hasMessageContaining(message)
+                .hasMessageNotContaining("sesame");
+    }
+
+    @Test
+    void aColumnIsMappedToOneNameOrSeveralOrIsLocal() throws IOException {
+        SourceSpec spec = read("""
+                [sources.s]
+                tables = { t = "t" }
+                columns.t = { unit_price = "unitPrice", total = ["total", "amount"] }
+                local-columns.t = ["note"]
+                kafka = { brokers = "b", format = "debezium", follows = "topic" }""").sources().orElseThrow().get("s");
+        assertThat(spec.mappedColumnsOf("t"))
+                .isEqualTo(Map.of("unit_price", List.of("unitPrice"), "total", List.of("total", "amount")));
+        assertThat(spec.localColumnsOf("t")).containsExactly("note");
+        assertThat(spec.kafka().orElseThrow().follows()).contains(SourceSpec.Follows.TOPIC);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            format = "debezium", connector = "http://me:sesame@h/connectors/c"  | with no user, password
+            format = "debezium", connector = "http://h:8083"                    | /connectors/NAME
+            format = "debezium", connector = "/c.json", follows = "topic"       | not both
+            format = "json", connector = "/c.json"                              | flattened
+            """)
+    void aConnectorThatCannotBeCheckedIsRefused(String settings, String message) {
+        assertThatThrownBy(() -> read("""
+                        [sources.s]
+                        tables = { t = "t" }
+                        kafka = { brokers = "b", %s }""".formatted(settings)))
                 .hasMessageContaining(message)
                 .hasMessageNotContaining("sesame");
     }
