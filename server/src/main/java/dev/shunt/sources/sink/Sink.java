@@ -88,7 +88,8 @@ public final class Sink implements AutoCloseable {
                     "the graph has no table %s; if it was renamed, rename it in shunt.toml and apply".formatted(name));
         }
         Catalog.Writable table = catalog.tables().get(name);
-        return targets.computeIfAbsent(name, _ -> withSameNames(new Target(table, record().inexactColumnsOf(table))));
+        return targets.computeIfAbsent(
+                name, _ -> withSameNames(new Target(table, record().spec(), record().inexactColumnsOf(table))));
     }
 
     /** Columns match by name, so one that was renamed here would lose its value in each row that is next written. */

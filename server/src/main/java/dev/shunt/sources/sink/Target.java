@@ -1,5 +1,6 @@
 package dev.shunt.sources.sink;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 /** A table that a source writes. Rows are in the order of its columns. What does not fit is {@link Unreadable}. */
 public final class Target {
     private final Catalog.Writable table;
+    private final ColumnMatcher matcher;
     private final RowEncoder encoder;
     private final Object[] defaults;
     /** See {@link InexactColumns#rounded}. */
@@ -29,12 +31,21 @@ public final class Target {
     private final Set<String> defaulted = new TreeSet<>();
 
     public Target(Catalog.Writable table) {
-        this(table, InexactColumns.NONE);
+        this(table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
+    }
+
+    public Target(Catalog.Writable table, SourceSpec spec) {
+        this(table, spec, InexactColumns.NONE);
     }
 
     /** It forgets the columns that were {@link #widenedSince}, as the reader brings their values again. */
-    Target(Catalog.Writable table, InexactColumns before) {
+    Target(Catalog.Writable table, SourceSpec spec, InexactColumns before) {
+        this(table, new ColumnMatcher(spec, table.definition().name(), namesOf(table)), before);
+    }
+
+    private Target(Catalog.Writable table, ColumnMatcher matcher, InexactColumns before) {
         this.table = table;
+        this.matcher = matcher;
         encoder = new RowEncoder(table);
         defaults =
                 columns().stream().map(column -> column.defaultValue().value()).toArray();
@@ -71,7 +82,15 @@ public final class Target {
     }
 
     public List<String> columnNames() {
-        return columns().stream().map(ColumnDefinition::name).toList();
+        return namesOf(table);
+    }
+
+    private static List<String> namesOf(Catalog.Writable table) {
+        return table.definition().columns().stream().map(ColumnDefinition::name).toList();
+    }
+
+    public ColumnMatcher matcher() {
+        return matcher;
     }
 
     public List<Integer> keyColumns() {
