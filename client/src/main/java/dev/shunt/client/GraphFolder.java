@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** A graph's definitions on disk. */
@@ -21,14 +22,10 @@ public final class GraphFolder {
         }
         var sources = new ArrayList<SourceFile>();
         try (var files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".sql") && Files.isRegularFile(path))
+            for (Path file : files.filter(path -> isSql(path) && Files.isRegularFile(path))
                     .sorted()
                     .toList()) {
-                try {
-                    sources.add(new SourceFile(folder.relativize(file).toString(), Files.readString(file)));
-                } catch (CharacterCodingException e) {
-                    throw new IOException(file + " is not UTF-8", e);
-                }
+                sources.add(new SourceFile(folder.relativize(file).toString(), textOf(file)));
             }
         }
         if (sources.isEmpty()) {
@@ -37,17 +34,25 @@ public final class GraphFolder {
         return sources;
     }
 
+    public static String textOf(Path file) throws IOException {
+        try {
+            return Files.readString(file);
+        } catch (CharacterCodingException e) {
+            throw new IOException(file + " is not UTF-8. Save it in that encoding.", e);
+        }
+    }
+
     /** Refuses a folder that has definitions already, as what it then held would be neither graph. */
     public static void write(Path folder, List<SourceFile> sources) throws IOException {
         Path root = Files.createDirectories(folder).toAbsolutePath().normalize();
         try (var files = Files.walk(root)) {
-            if (files.anyMatch(path -> path.toString().endsWith(".sql"))) {
+            if (files.anyMatch(GraphFolder::isSql)) {
                 throw new IOException(folder + " has .sql files already. Nothing was written.");
             }
         }
         for (SourceFile source : sources) {
             // The paths are whatever some client once sent.
-            Path file = root.resolve(source.path().endsWith(".sql") ? source.path() : source.path() + ".sql")
+            Path file = root.resolve(hasSqlExtension(source.path()) ? source.path() : source.path() + ".sql")
                     .normalize();
             if (!file.startsWith(root)) {
                 throw new IOException("The path " + source.path() + " leads out of " + folder + ".");
@@ -55,6 +60,16 @@ public final class GraphFolder {
             Files.createDirectories(file.getParent());
             Files.writeString(file, source.text(), StandardOpenOption.CREATE_NEW);
         }
+    }
+
+    /** On other systems' disks and in archives, macOS keeps the attributes of {@code t.sql} in a file {@code ._t.sql}. */
+    private static boolean isSql(Path file) {
+        return hasSqlExtension(file.toString())
+                && !file.getFileName().toString().startsWith("._");
+    }
+
+    public static boolean hasSqlExtension(String path) {
+        return path.toLowerCase(Locale.ROOT).endsWith(".sql");
     }
 
     public static String asOneScript(List<SourceFile> sources) {

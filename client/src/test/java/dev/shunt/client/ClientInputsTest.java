@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,15 @@ class ClientInputsTest {
         assertThat(WrittenDefinition.allIn(List.of(new SourceFile("all.sql", script))))
                 .extracting(WrittenDefinition::name)
                 .containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void anExtensionMayBeInCapitalsAndAMacsAttributesAreNoDefinitions(@TempDir Path folder) throws IOException {
+        List<SourceFile> files = List.of(new SourceFile("TOTALS.SQL", "text"));
+        GraphFolder.write(folder, files);
+        Files.write(folder.resolve("._TOTALS.sql"), new byte[] {0, 5, 22, 7, (byte) 0xb0});
+
+        assertThat(GraphFolder.read(folder)).isEqualTo(files);
     }
 
     @Test

@@ -128,6 +128,31 @@ class DbtProjectTest {
     }
 
     @Test
+    void aSeedsNumbersMayBeWrittenAsDbtTakesThem() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), """
+                code,country,grouped,signed,price,share,huge
+                DE,"1,5 x","12,000",+3,"-$1,234.50",5%,1.5E+10
+                IE,7,900,-4,2 €,12.5 %,2e3
+                """);
+
+        assertThat(view("countries").fields())
+                .extracting(field -> field.type().sqlName())
+                .containsExactly("text", "text", "integer", "integer", "numeric", "numeric", "bigint");
+        assertThat(view("countries").sql())
+                .contains("('DE', '1,5 x', '12000', '3', '-1234.50', '5', '15000000000')")
+                .contains("('IE', '7', '900', '-4', '2', '12.5', '2000')");
+    }
+
+    @Test
+    void aDecimalCommaInASeedIsRefusedUnlessItsColumnIsText() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "code,country,rate\nDE,Germany,\"1,5\"\n");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("countries.csv", "rate", "1,5", "column_types");
+
+        manifest.withObject("/nodes/seed.teashop.countries/config/column_types").put("rate", "text");
+        assertThat(view("countries").sql()).contains("'1,5'");
+    }
+
+    @Test
     void anErrorHasTheModelsFileAndLine() {
         model("stg_orders")
                 .put(

@@ -70,7 +70,7 @@ final class SpecialForms {
                 return oneByOne(typing, value, arguments.subList(1, arguments.size()));
             } catch (SqlException unreadable) {
                 // PostgreSQL refuses a literal that only the common type can read, but a live view may have one.
-                if (!typing.ofDefinition()) {
+                if (!typing.lenient()) {
                     throw unreadable;
                 }
             }

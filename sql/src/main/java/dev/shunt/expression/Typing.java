@@ -20,9 +20,9 @@ import java.util.Optional;
  * beside BIGINT, or VARCHAR beside TEXT.
  *
  * @param literalZone where a literal without a zone is read. A prepared statement keeps the one in which it was written.
- * @param ofDefinition whether the text may be that of a live view, which must go on loading if an earlier release accepted it
+ * @param lenient whether to take the mistakes that an earlier release accepted, as a live definition must go on loading
  */
-public record Typing(Zone zone, Zone literalZone, boolean ofDefinition) {
+public record Typing(Zone zone, Zone literalZone, boolean lenient) {
     public Typing(Zone zone) {
         this(zone, zone);
     }
@@ -124,7 +124,7 @@ public record Typing(Zone zone, Zone literalZone, boolean ofDefinition) {
     /** Earlier releases read a date as an interval of years, months and negative seconds. */
     private Expression coerce(Expression value, Type type, Context context) {
         Expression readable =
-                ofDefinition && type.kind() == Kind.INTERVAL && value instanceof Constant(String text, Type written)
+                lenient && type.kind() == Kind.INTERVAL && value instanceof Constant(String text, Type written)
                         ? new Constant(text.replaceAll("(\\d-\\d+)-", "$1 -"), written)
                         : value;
         return new Coercions(zone, literalZone, context).coerce(readable, type);

@@ -10,7 +10,6 @@ import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,19 +17,19 @@ import java.util.stream.Stream;
 /** A view, and the weight of its long constants once the planner has computed them. They can be far larger than their text. */
 final class BoundView {
     private final ViewDefinition definition;
-    private final Optional<String> misreadFeature;
+    private final boolean lenient;
     private boolean weighed;
     private long reservedBytes;
     private long constantBytes;
 
-    BoundView(ViewDefinition definition, Optional<String> misreadFeature) {
+    BoundView(ViewDefinition definition, boolean lenient) {
         this.definition = definition;
-        this.misreadFeature = misreadFeature;
+        this.lenient = lenient;
     }
 
-    /** Something in it that only a view which is live already may have. */
-    Optional<String> misreadFeature() {
-        return misreadFeature;
+    /** Whether it has a mistake that only a view which is live already may have. */
+    boolean isLenient() {
+        return lenient;
     }
 
     ViewDefinition definition() {

@@ -7,6 +7,7 @@ import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Typing;
 import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Clause;
@@ -37,8 +38,8 @@ import java.util.List;
 final class DefinitionBinder {
     private final Environment environment;
 
-    DefinitionBinder(Schema schema, Zone zone) {
-        this.environment = Environment.of(Binding.ofDefinition(schema, zone));
+    DefinitionBinder(Schema schema, Zone zone, boolean lenient) {
+        this.environment = Environment.of(Binding.ofDefinition(schema, new Typing(zone, zone, lenient)));
     }
 
     BoundView view(Definition.View view, Subqueries subqueries) {
@@ -55,7 +56,7 @@ final class DefinitionBinder {
                 SubqueryOrders.of(query.relation(), environment.binding().ordersInFrom()));
         return new BoundView(
                 new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql(), checks),
-                environment.binding().misreadFeature());
+                environment.binding().typing().lenient());
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Reads and checks a graph's files. An instance remembers the graph that it last read, and is safe from any thread. A
@@ -64,7 +65,11 @@ public final class GraphReader {
         for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
                 case Definition.Table table ->
-                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, meter))
+                    errors.attempt(
+                                    declaration,
+                                    () -> strictlyIfNew(
+                                            meter.isNew(table.name().text()),
+                                            lenient -> new DefinitionBinder(schema, zone, lenient).table(table, meter)))
                             .ifPresent(bound -> {
                                 tables.add(bound);
                                 schema.add(bound);
@@ -72,17 +77,13 @@ public final class GraphReader {
                             });
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view, zone);
-                    bind(declaration, view, context, schema, errors).ifPresent(bound -> {
-                        bound.misreadFeature()
-                                .filter(_ -> meter.isNew(view.name().text()))
-                                .ifPresent(feature -> errors.add(
-                                        declaration,
-                                        SourceError.unsupported(view.name().offset(), feature)));
-                        bound.reportTo(meter);
-                        views.add(bound.definition());
-                        schema.add(bound.definition());
-                        stillBound.put(context, bound);
-                    });
+                    bind(declaration, view, meter.isNew(view.name().text()), context, schema, errors)
+                            .ifPresent(bound -> {
+                                bound.reportTo(meter);
+                                views.add(bound.definition());
+                                schema.add(bound.definition());
+                                stillBound.put(context, bound);
+                            });
                 }
                 case Definition.TimeZone _, Definition.Faulty _ -> {}
             }
@@ -96,25 +97,46 @@ public final class GraphReader {
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 
-    /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
-    private BoundView withinLimits(Definition.View view, Schema schema, Zone zone) {
+    /** A definition that is live may have a mistake that an earlier release accepted, and must go on loading. */
+    private static <T> T strictlyIfNew(boolean isNew, Function<Boolean, T> binding) {
         try {
-            return new DefinitionBinder(schema, zone).view(view, subqueries);
+            return binding.apply(false);
+        } catch (SourceError error) {
+            if (isNew) {
+                throw error;
+            }
+            return binding.apply(true);
+        }
+    }
+
+    /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
+    private BoundView withinLimits(Definition.View view, Schema schema, Zone zone, boolean lenient) {
+        try {
+            return new DefinitionBinder(schema, zone, lenient).view(view, subqueries);
         } catch (SourceError error) {
             if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries.compareTo(Subqueries.UNGUARDED) >= 0) {
                 throw error;
             }
-            return new DefinitionBinder(schema, zone).view(view, Subqueries.UNGUARDED);
+            return new DefinitionBinder(schema, zone, lenient).view(view, Subqueries.UNGUARDED);
         }
     }
 
     /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */
     private Optional<BoundView> bind(
-            Declaration declaration, Definition.View view, ViewContext context, Schema schema, GraphErrors errors) {
+            Declaration declaration,
+            Definition.View view,
+            boolean isNew,
+            ViewContext context,
+            Schema schema,
+            GraphErrors errors) {
         Optional<BoundView> bound = context.inputFields.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
-                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, schema, context.zone)));
+                        .filter(known -> !(isNew && known.isLenient()))
+                        .or(() -> errors.attempt(
+                                declaration,
+                                () -> strictlyIfNew(
+                                        isNew, lenient -> withinLimits(view, schema, context.zone, lenient))));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

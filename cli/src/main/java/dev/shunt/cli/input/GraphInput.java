@@ -34,10 +34,10 @@ public record GraphInput(
                     : new GraphInput(graph, GraphFolder.read(graph));
         }
         String name = graph.getFileName().toString();
-        if (name.endsWith(".sql")) {
+        if (GraphFolder.hasSqlExtension(name)) {
             return new GraphInput(
                     graph.resolveSibling(""),
-                    List.of(new SourceFile(name, Files.readString(graph))),
+                    List.of(new SourceFile(name, GraphFolder.textOf(graph))),
                     Optional.of(name),
                     Map.of());
         }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,10 +80,19 @@ class PlanningAllowanceTest {
         assertThat(apply(AMPLE, SMALL + subqueries(2)).views()).containsOnlyKeys("small", "large");
     }
 
-    @Test
-    void aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView() {
-        String graph = SMALL + "CREATE VIEW v AS SELECT (ARRAY[a, b])[2:][1] + 1 AS n FROM t;";
-        assertThatThrownBy(() -> apply(AMPLE, graph)).hasMessageContaining("more than one subscript");
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            (ARRAY[a, b])[2:][1] + 1 AS n FROM t; more than one subscript
+            id AS n FROM t m WHERE EXISTS (SELECT 1 FROM t WHERE public.t.id = marts.t.id); FROM-clause entry
+            a + 1 AS a, 1 AS n FROM t GROUP BY 1 ORDER BY a COLLATE "C" LIMIT 1; must appear in the GROUP BY
+            substring(a::text FROM '2' FOR '10') AS n FROM t; SUBSTRING
+            id IN (id * 1.5, '1.5') AS n FROM t; invalid input syntax for type integer
+            '2024-03-10' + interval '1 day' AS n FROM t; invalid input syntax for type interval
+            """)
+    void aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView(String query, String message) {
+        String graph = SMALL + "CREATE VIEW v AS SELECT " + query + ";";
+        planner.read(List.of(new SourceFile("graph.sql", graph)));
+        assertThatThrownBy(() -> apply(AMPLE, graph)).hasMessageContaining(message);
 
         var restoring = new PlanningAllowance(1 << 30, ThreadMeter.NONE);
         apply(restoring, RESTORING + graph);

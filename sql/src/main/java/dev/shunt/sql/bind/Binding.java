@@ -11,7 +11,6 @@ import dev.shunt.sql.decorrelate.StandIns;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
-import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -34,7 +33,6 @@ public final class Binding {
     private int outerReferences;
     private boolean usedExecution;
     private Optional<String> view = Optional.empty();
-    private Optional<String> misreadFeature = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
 
     private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
@@ -44,8 +42,8 @@ public final class Binding {
         this.execution = execution;
     }
 
-    public static Binding ofDefinition(Schema schema, Zone zone) {
-        return new Binding(schema, new Typing(zone, zone, true), new Parameters(List.of()), Optional.empty());
+    public static Binding ofDefinition(Schema schema, Typing typing) {
+        return new Binding(schema, typing, new Parameters(List.of()), Optional.empty());
     }
 
     public static Binding ofStatement(Schema schema, Typing typing, List<Type> parameterTypes, Execution execution) {
@@ -134,19 +132,6 @@ public final class Binding {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     feature + " is not deterministic, so a definition cannot use it");
         }
-    }
-
-    /** For what earlier releases misread. A definition only notes it, as one that is live must go on loading. */
-    void refuseUnlessLive(int offset, String feature) {
-        if (!isDefinition()) {
-            throw SourceError.unsupported(offset, feature);
-        }
-        misreadFeature = Optional.of(feature);
-    }
-
-    /** Something in the definition that a new one may not have. */
-    public Optional<String> misreadFeature() {
-        return misreadFeature;
     }
 
     Parameter newOuterReference(Type type) {

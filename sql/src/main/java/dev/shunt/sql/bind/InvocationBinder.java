@@ -81,7 +81,7 @@ final class InvocationBinder {
                         call.offset(), name, List.of(call.arguments().getFirst(), similar)));
             }
             // A view that an earlier release accepted, taking them for numbers, must go on loading.
-            if (!binding.isDefinition()) {
+            if (!binding.typing().lenient()) {
                 throw SourceError.unsupported(call.offset(), "SUBSTRING with this pattern and escape");
             }
         }

@@ -46,7 +46,7 @@ public final class QueryBinder {
             // loading.
             boolean collated = Stream.concat(orderBy.stream().map(Ordering::value), select.distinctOn().stream())
                     .anyMatch(Expr.Collated.class::isInstance);
-            if (!collated || !environment.binding().isDefinition()) {
+            if (!collated || !environment.binding().typing().lenient()) {
                 throw error;
             }
             return new SelectBinder(select, environment, false).bind(orderBy, page);

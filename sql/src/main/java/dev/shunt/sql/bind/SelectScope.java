@@ -185,7 +185,7 @@ public final class SelectScope {
      */
     private Expr.Qualifier effective(Expr.Qualifier written) {
         boolean passedOver = written.table().isPresent()
-                && binding().isDefinition()
+                && binding().typing().lenient()
                 && visibleBlocks().stream()
                         .allMatch(owner -> owner.source.names().range(written).isEmpty());
         return passedOver ? new Expr.Qualifier(written.name(), Optional.empty()) : written;

@@ -160,9 +160,11 @@ public final class TermBinder {
 
     private Expression subscript(Expr.Subscript subscript) {
         Expression array = bind(subscript.array());
-        if (subscript.continued() && array.type().kind().isArray()) {
+        if (subscript.continued()
+                && array.type().kind().isArray()
+                && !binding.typing().lenient()) {
             // The next bracket is of a second dimension, and not of this one's result.
-            binding.refuseUnlessLive(subscript.offset(), "more than one subscript of an array");
+            throw SourceError.unsupported(subscript.offset(), "more than one subscript of an array");
         }
         Expression first = bind(subscript.first());
         Optional<Expression> last = subscript.last().map(this::bind);
