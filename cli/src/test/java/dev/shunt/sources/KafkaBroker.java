@@ -34,7 +34,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real Kafka broker in a process of its own, run from the tests' class path. */
-final class KafkaBroker implements AutoCloseable {
+public final class KafkaBroker implements AutoCloseable {
     private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule";
     private static final String SETTINGS = """
             process.roles=broker,controller
@@ -61,7 +61,7 @@ final class KafkaBroker implements AutoCloseable {
     private volatile Process process;
 
     /** Does not wait for it to serve; its clients do. */
-    KafkaBroker(Path folder) throws IOException {
+    public KafkaBroker(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         String settings = Files.writeString(
                         folder.resolve("server.properties"),
@@ -83,7 +83,7 @@ final class KafkaBroker implements AutoCloseable {
         process = java("kafka.Kafka", folder.resolve("server.properties").toString());
     }
 
-    String address() {
+    public String address() {
         return "127.0.0.1:" + port;
     }
 
@@ -109,7 +109,7 @@ final class KafkaBroker implements AutoCloseable {
                 Optional.empty());
     }
 
-    void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {
+    public void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {
         createTopic(name, partitions, Map.of());
     }
 
@@ -201,7 +201,7 @@ final class KafkaBroker implements AutoCloseable {
         }
     }
 
-    Producer<String, String> producer(Map<String, Object> settings) {
+    public Producer<String, String> producer(Map<String, Object> settings) {
         var all = new HashMap<String, Object>(settings);
         all.put("bootstrap.servers", address());
         // A new topic refuses the first batch until it has a leader, and later ones must not pass that.

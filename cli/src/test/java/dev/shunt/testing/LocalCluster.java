@@ -50,20 +50,11 @@ public final class LocalCluster implements AutoCloseable {
         return start(LAUNCHER, folder, nodes, upOptions);
     }
 
-    /** Starts this release on a copy of the folder of a cluster's only node, which had two shards. */
-    public static LocalCluster startFrom(Path archive, String clusterName, Path folder) throws IOException {
-        var cluster = new LocalCluster(folder, 1, List.of("--shards", "2", "--memory", "2g"));
-        Files.createDirectories(cluster.data());
-        require(cluster.run(List.of(
-                "tar",
-                "xzf",
-                archive.toAbsolutePath().toString(),
-                "--no-same-owner",
-                "-C",
-                cluster.data().toString())));
-        Files.writeString(cluster.data().resolve("cluster.json"), """
-                {"name":"%s","founders":1,"nodes":1,"port":%d,"shards":2,"started":true}""".formatted(clusterName, cluster.port));
-        return started(cluster, LAUNCHER);
+    /** A copy of a released build's folders, on ports of its own. No node runs until {@link #up}. */
+    public static LocalCluster unpack(ReleaseFixture fixture, Path folder) throws IOException {
+        var cluster = new LocalCluster(folder, ReleaseFixture.NODES, List.of("--memory", "1g"));
+        fixture.unpack(cluster.data(), cluster.port);
+        return cluster;
     }
 
     private static LocalCluster start(Path launcher, Path folder, int nodes, String... upOptions) {

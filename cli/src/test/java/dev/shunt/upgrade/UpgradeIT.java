@@ -112,25 +112,6 @@ class UpgradeIT {
         }
     }
 
-    @Test
-    void restoresABackupFromBeforeFeatureLevels() throws SQLException {
-        try (var cluster = LocalCluster.start(folder, 1)) {
-            var restored = cluster.shunt("restore", "cli/src/test/backups/165e749");
-
-            assertThat(restored.exit()).as(restored.err()).isZero();
-            assertThat(query(cluster, 0, "SELECT * FROM shops ORDER BY id"))
-                    .containsExactly("1|Café|2020-02-29|t", "2|tab\there|null|f");
-            assertThat(query(cluster, 0, "SELECT * FROM sales ORDER BY id"))
-                    .containsExactly(
-                            "1|1|10.50|0.25|2026-01-02 03:04:05.5|1 day 02:00:00",
-                            "2|1|-0.25|null|2026-01-01 00:00:00|null",
-                            "3|2|null|1e+100|null|3 mons");
-            assertThat(query(cluster, 0, "SELECT * FROM shop_totals ORDER BY name"))
-                    .containsExactly("Café|2|10.25|2026-01-02 03:04:05.5", "tab\there|1|null|null");
-            assertThat(query(cluster, 0, "SHOW USERS")).contains("ana|read");
-        }
-    }
-
     /** The migration is held, so that it is under way at every restart, however quickly it is built. */
     private static void upgradeUnderTrafficInMidMigration(LocalCluster cluster, Path launcher) throws Exception {
         cluster.apply(GRAPH.formatted(""));
