@@ -36,7 +36,6 @@ class DroppedAdminIT {
     void dropHerBehindTheBackOfOneNode() throws IOException, SQLException {
         cluster = new SecuredCluster(folder, 3);
         cluster.found();
-        // The first migration takes a new cluster to its feature level.
         Path graph = Files.createDirectory(folder.resolve("graph"));
         Files.writeString(graph.resolve("graph.sql"), "CREATE TABLE item (id INT PRIMARY KEY);");
         assertThat(cluster.run(

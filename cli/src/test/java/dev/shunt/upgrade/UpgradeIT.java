@@ -21,9 +21,9 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Rolling upgrades, from this release to later ones. {@link ReleasedFoldersIT} has the upgrade to this one, which stops the cluster. */
 class UpgradeIT {
     private static final Path THIS_RELEASE = Path.of("shunt").toAbsolutePath();
     private static final int NODES = 3;
@@ -40,12 +40,13 @@ class UpgradeIT {
 
     @Test
     @Tag("long")
-    void goesToTheNextReleaseNodeByNodeAndKeepsItsAdditionsOffUntilThatIsFinished() throws Exception {
+    void goesToTheNextReleaseNodeByNodeAndKeepsItsAdditionsOffWhileThatIsHeld() throws Exception {
         Path next = NextRelease.buildIn(folder.resolve("next"));
         try (var cluster = LocalCluster.start(THIS_RELEASE, folder, NODES)) {
             restart(cluster, 0, next);
             assertThat(cluster.shunt("upgrade", "--finish").err()).contains("[1, 2]", "older release");
             restart(cluster, 0, THIS_RELEASE);
+            assertThat(cluster.shunt("upgrade", "--hold").out()).contains("It is held");
 
             upgradeUnderTrafficInMidMigration(cluster, next);
 
@@ -65,50 +66,27 @@ class UpgradeIT {
 
     @Test
     @Tag("long")
-    void aNewClusterTakesItsReleasesLevelUnasked() throws Exception {
-        try (var cluster = LocalCluster.start(NextRelease.buildIn(folder.resolve("next")), folder, 1)) {
-            eventually(() -> assertThat(featureLevel(cluster)).isEqualTo(NextRelease.LEVEL));
-        }
-    }
-
-    /**
-     * {@code -Dupgrade.from=} the launcher of the last release runs this test and the next, which try a real upgrade;
-     * there is no gain to measure. Off, as it needs that release built. Turn it on before each release. See
-     * journal/feature-levels.md.
-     */
-    @Test
-    @EnabledIfSystemProperty(named = "upgrade.from", matches = ".+")
-    void comesFromAKeptRelease() throws Exception {
-        try (var cluster = LocalCluster.start(Path.of(System.getProperty("upgrade.from")), folder, NODES)) {
-            upgradeUnderTrafficInMidMigration(cluster, THIS_RELEASE);
-            assertThat(featureLevel(cluster, "--finish")).isEqualTo(NextRelease.LEVEL - 1);
-        }
-    }
-
-    /** Each delete retracts a row that the other release may have added, and would have put in the other group. */
-    @Test
-    @EnabledIfSystemProperty(named = "upgrade.from", matches = ".+")
-    void showsNoWrongRowOfAMendedFunctionWhileTheNodesAreMixed() {
-        try (var cluster = LocalCluster.start(Path.of(System.getProperty("upgrade.from")), folder, NODES)) {
-            cluster.apply("""
-                    CREATE TABLE notes (id INT PRIMARY KEY, note TEXT);
-                    CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM notes;
-                    CREATE MATERIALIZED VIEW spaced AS SELECT note ~ '\\s' AS spaced, count(*) AS n FROM notes GROUP BY 1;
-                    """);
-            persist(cluster, "INSERT INTO notes SELECT n, chr(11) FROM generate_series(1, 100) n; FLUSH");
+    void finishesByItselfOnceEveryNodeIsNew() throws Exception {
+        Path next = NextRelease.buildIn(folder.resolve("next"));
+        try (var cluster = LocalCluster.start(THIS_RELEASE, folder, NODES)) {
+            cluster.apply(GRAPH.formatted(""));
             for (int node = 0; node < NODES; node++) {
-                restart(cluster, node, THIS_RELEASE);
-                int left = 100 - 20 * (node + 1);
-                persist(cluster, "DELETE FROM notes WHERE id > " + left);
-                assertThat(persist(cluster, "FLUSH; TABLE total")).containsExactly("" + left);
-                try {
-                    assertThat(persist(cluster, "SELECT n FROM spaced")).containsExactly("" + left);
-                } catch (IllegalStateException refused) {
-                    assertThat(refused).hasMessageContaining("set aside");
-                }
+                assertThat(featureLevel(cluster)).isEqualTo(NextRelease.LEVEL - 1);
+                restart(cluster, node, next);
             }
-            eventually(() -> assertThat(cluster.status().setAside()).isEmpty());
-            assertThat(persist(cluster, "TABLE spaced")).containsExactly("t|40");
+
+            eventually(() -> assertThat(featureLevel(cluster)).isEqualTo(NextRelease.LEVEL));
+            cluster.apply(WITH_SQRT);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void aNewClusterIsAtItsReleasesLevelBeforeItsFirstMigration() throws Exception {
+        try (var cluster = LocalCluster.start(NextRelease.buildIn(folder.resolve("next")), folder, 1)) {
+            cluster.apply(WITH_SQRT);
+
+            assertThat(featureLevel(cluster)).isEqualTo(NextRelease.LEVEL);
         }
     }
 
@@ -193,7 +171,7 @@ class UpgradeIT {
     }
 
     /** The rows of the last statement, if it has any. */
-    static List<String> query(LocalCluster cluster, int node, String sql) throws SQLException {
+    private static List<String> query(LocalCluster cluster, int node, String sql) throws SQLException {
         var rows = new ArrayList<String>();
         try (Connection connection = cluster.connect(node);
                 Statement statement = connection.createStatement()) {

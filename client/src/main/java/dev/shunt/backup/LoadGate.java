@@ -31,7 +31,7 @@ record LoadGate(String name, Map<String, String> columnLists) {
         stage(connection, table, text, start, end, false);
     }
 
-    /** {@code beyondLimits} lifts the limits on new rows and values. Nodes of earlier builds do not know that option. */
+    /** {@code beyondLimits} lifts the limits on new rows and values.  */
     void stage(Connection connection, String table, byte[] text, int start, int end, boolean beyondLimits)
             throws SQLException {
         connection.setAutoCommit(false);

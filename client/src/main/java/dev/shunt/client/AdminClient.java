@@ -151,17 +151,8 @@ public final class AdminClient implements AutoCloseable {
 
     /** Cancels the author's requests that are still being planned, and gives the migrations that came of them. */
     public List<MigrationReport> withdraw(String author) {
-        try {
-            return call(MigrationApi.WITHDRAW, new MigrationApi.Withdraw(author), PLANNING)
-                    .migrations();
-        } catch (IllegalStateException failure) {
-            // A node of an earlier release has no such procedure.
-            if (failure.getCause() instanceof SQLException cause
-                    && SqlState.UNDEFINED_FUNCTION.code().equals(cause.getSQLState())) {
-                return List.of();
-            }
-            throw failure;
-        }
+        return call(MigrationApi.WITHDRAW, new MigrationApi.Withdraw(author), PLANNING)
+                .migrations();
     }
 
     /** Returns once the requests that are being planned now have been answered. */
@@ -319,8 +310,8 @@ public final class AdminClient implements AutoCloseable {
         return call(MembershipApi.DRAIN, new MembershipApi.Drain(number), QUICK);
     }
 
-    public MembershipApi.UpgradeReply upgrade(boolean finish) {
-        return call(MembershipApi.UPGRADE, new MembershipApi.Upgrade(finish), PLANNING);
+    public MembershipApi.UpgradeReply upgrade(MembershipApi.Upgrade request) {
+        return call(MembershipApi.UPGRADE, request, PLANNING);
     }
 
     @Override

@@ -14,10 +14,10 @@ public interface MembershipApi {
     Procedure<Upgrade, UpgradeReply> UPGRADE =
             new Procedure<>("upgrade", Role.ADMIN, Upgrade.class, UpgradeReply.class);
 
-    /** Unless it is to finish the upgrade, it changes nothing. */
-    record Upgrade(boolean finish) {}
+    /** With neither, it changes nothing. Finishing also ends a hold. */
+    record Upgrade(boolean finish, boolean hold) {}
 
-    record UpgradeReply(Optional<Problem> problem, int featureLevel, List<NodeLevel> nodes) {}
+    record UpgradeReply(Optional<Problem> problem, int featureLevel, boolean held, List<NodeLevel> nodes) {}
 
     /** {@code supports} is the feature level of the node's release, and empty if it does not answer. */
     record NodeLevel(int node, Optional<Integer> supports) {}

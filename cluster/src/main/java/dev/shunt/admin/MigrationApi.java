@@ -14,7 +14,6 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.security.Role;
 import dev.shunt.sql.text.DefinitionEdit;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,7 +37,6 @@ public interface MigrationApi {
             new Procedure<>("cancel", Role.MIGRATE, Cancel.class, MigrationReport.class);
 
     /** Cancels an author's requests that are still being planned, and gives the migrations that came of them. */
-    @Since(3)
     Procedure<Withdraw, History> WITHDRAW = new Procedure<>("withdraw", Role.MIGRATE, Withdraw.class, History.class);
 
     /** Swaps the migration in if it is held. While the reply's report is FILLING or HELD, nothing was done yet. */
@@ -138,7 +136,7 @@ public interface MigrationApi {
             Optional<String> message,
             Optional<String> commit,
             boolean noWait,
-            @Since(3) Optional<Long> sentAtVersion) {
+            Optional<Long> sentAtVersion) {
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
             return new ApplyRequest(
                     plan,
@@ -210,14 +208,13 @@ public interface MigrationApi {
     record Watch(long migration) {}
 
     /** @param after the revision that it follows. Without one, a late copy of it is not fenced */
-    @Since(3)
     record Promote(long migration, Optional<Long> after) {}
 
     /**
      * It changes whenever a request that was sent earlier must no longer take effect. Its lower half grows when a migration
      * is entered in the journal, swaps or ends. The upper half changes with each request that is taken up, and with the coordinator.
      */
-    record Revision(long number, @Since(3) Optional<Long> liveVersion) {
+    record Revision(long number, Optional<Long> liveVersion) {
         public static Revision of(long ofJournal, int fence, long liveVersion) {
             return new Revision((long) fence << Integer.SIZE | ofJournal, Optional.of(liveVersion));
         }
@@ -251,7 +248,6 @@ public interface MigrationApi {
 
     record Cancel(long migration, Optional<String> author) {}
 
-    @Since(3)
     record Withdraw(String author) {}
 
     record History(List<MigrationReport> migrations) {}

@@ -25,7 +25,7 @@ public final class RestoreFence {
         return marker.map(RestoreFence::prefixFor).orElse(EMPTY_GRAPH) + UUID.randomUUID();
     }
 
-    /** Whether a migration with this token may begin on that version. The restores of earlier builds are not fenced. */
+    /** Whether a migration with this token may begin on that version.  */
     public static boolean admits(String token, GraphVersion live) {
         if (token.startsWith(EMPTY_GRAPH)) {
             return live.catalog().tables().isEmpty() && live.views().isEmpty();

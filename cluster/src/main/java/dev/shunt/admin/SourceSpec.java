@@ -1,6 +1,5 @@
 package dev.shunt.admin;
 
-import dev.shunt.value.Since;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +108,7 @@ public record SourceSpec(
             // transaction
             // then lands in parts if a partition stalls. Turn it on behind a Filter transformation. See
             // journal/bug-kafka-transactions-in-parts.md.
-            @Since(3) Optional<Boolean> filtered,
+            Optional<Boolean> filtered,
             Optional<String> connector,
             Optional<Follows> follows) {
         /** It leaves out a user and a password. */

@@ -6,7 +6,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.security.Role;
 import dev.shunt.topology.MembershipState;
-import dev.shunt.value.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +42,7 @@ public interface StatusApi {
             List<SourceStatus> sources,
             List<StaleViews> setAside,
             Optional<String> awaiting,
-            @Since(2) Optional<String> largeTransaction) {
+            Optional<String> largeTransaction) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {

@@ -27,12 +27,10 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
 import dev.shunt.coordinator.traffic.DeleteLocks;
-import dev.shunt.coordinator.traffic.FirstTick;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
 import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
-import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.ToCoordinator;
@@ -60,7 +58,6 @@ final class Coordinator {
     private final WriteIntake writes;
     private final DeleteLocks locks;
     private final LoadKeeper loads;
-    private final FirstTick firstTick;
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
@@ -81,16 +78,14 @@ final class Coordinator {
         files = new FileKeeper(term, roster);
         pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
-        semantics = new SemanticsKeeper(term, roster, surroundings.planner());
+        semantics = new SemanticsKeeper(term, roster);
         generations = new Generations(term, roster, pace, semantics);
         writes = new WriteIntake(term, roster, pace, generations);
         locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
-        firstTick = new FirstTick(term);
-        var withheld = new WithheldViews(term, semantics, layouts, firstTick);
-        reads = new ReadPoints(term, generations, withheld);
+        reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
-        var admissions = new Admissions(term, semantics, surveyor, surroundings.planner(), surroundings.background());
+        var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, generations);
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);
@@ -99,7 +94,7 @@ final class Coordinator {
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
-        monitor = new Monitor(term, roster, generations, pace, withheld);
+        monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
@@ -129,7 +124,7 @@ final class Coordinator {
     }
 
     CompletableFuture<WriteResult> write(WritePart part) {
-        return firstTick.watch(part, locks.submit(part));
+        return locks.submit(part);
     }
 
     DeleteLocks locks() {
@@ -212,7 +207,6 @@ final class Coordinator {
         membership.review();
         upgrades.review();
         semantics.review();
-        firstTick.review();
         if (semantics.isAdopted()) {
             migrations.review();
             queue.review();
@@ -223,9 +217,7 @@ final class Coordinator {
         retention.review();
         layouts.review();
         monitor.review();
-        if (!upgrades.holdsGenerationsBack()) {
-            generations.review(reads.isWaitingForWrites());
-        }
+        generations.review(reads.isWaitingForWrites());
         writes.review();
         loads.review();
         reads.review();

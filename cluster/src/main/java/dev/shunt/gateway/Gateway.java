@@ -78,7 +78,7 @@ public final class Gateway implements Database, Worker.Readers {
         keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), this::recentCatalog, shape);
         locks = new RemoteLocks(coordinator);
         layouts = new LayoutCache(coordinator);
-        writes = new WriteSender(incarnation, coordinator, () -> shape.get().featureLevel(), CoordinatorLink.PATIENCE);
+        writes = new WriteSender(incarnation, coordinator, CoordinatorLink.PATIENCE);
         loads = new Loads(
                 new ThreadLoop("loads"),
                 loadFiles,
@@ -137,7 +137,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public RowLocks rowLocks() {
-        return locks.open(writes.newHolder(), writes.tellsOfDeletions());
+        return locks.open(writes.newHolder());
     }
 
     @Override

@@ -1,13 +1,11 @@
 package dev.shunt.gateway;
 
-import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToCoordinator;
-import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.FindPending;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToCoordinator.Pending;
@@ -44,7 +42,6 @@ record KeyLookup(
         PendingRows pendingRows,
         Supplier<Catalog> catalog,
         Supplier<ClusterShape> shape) {
-    private static final int LEVEL_WITH_PENDING_WRITES = 2;
 
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
     FoundKeys find(Store.Table table, List<byte[]> keys) {
@@ -90,9 +87,7 @@ record KeyLookup(
         var present = new boolean[keys.size()];
         Pins.Asking asking = pins.beginAsking();
         try {
-            pending = shape.get().featureLevel() >= LEVEL_WITH_PENDING_WRITES
-                    ? coordinator.ask(ToCoordinator.PENDING, FindPending.of(table.id(), keys))
-                    : Pending.none(awaitAllWrites(table), table.id());
+            pending = coordinator.ask(ToCoordinator.PENDING, FindPending.of(table.id(), keys));
             if (pending.frontier().isPresent()) {
                 Frontier frontier = pending.frontier().get();
                 present = ask(
@@ -126,16 +121,6 @@ record KeyLookup(
             }
         }
         return Optional.of(new FoundKeys(pending.upTo(), present));
-    }
-
-    /** A coordinator of an earlier release cannot say what is pending. */
-    private Frontier awaitAllWrites(Store.Table table) {
-        Frontier latest = coordinator.ask(ToCoordinator.FRONTIER, FindFrontier.latest(CommitPoint.START, true));
-        return latest.interim()
-                        .filter(epoch -> epoch.unfinished().contains(table.id()))
-                        .isPresent()
-                ? coordinator.ask(ToCoordinator.FRONTIER, new FindFrontier(CommitPoint.START, true))
-                : latest;
     }
 
     private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<byte[]> keys)

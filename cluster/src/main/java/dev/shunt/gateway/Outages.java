@@ -8,10 +8,8 @@ import dev.shunt.admin.RecoveryApi.Outage;
 import dev.shunt.admin.RecoveryApi.Vouch;
 import dev.shunt.admin.RecoveryApi.VouchReply;
 import dev.shunt.log.LogRecovery;
-import dev.shunt.log.ReplicatedLog;
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.log.trust.Stalemate.Cause;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -21,19 +19,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Tells an operator why there is no coordinator, and lets them vouch for the nodes that are left. Its methods block. */
 final class Outages {
-    private static final long PATIENCE_SECONDS = 5;
 
-    private final Transport transport;
     private final LogRecovery log;
     private final Supplier<ClusterShape> shape;
 
     Outages(Transport transport, Supplier<ClusterShape> shape) {
-        this.transport = transport;
         log = new LogRecovery(transport);
         this.shape = shape;
     }
@@ -53,28 +47,12 @@ final class Outages {
             return refusal(outage.awaiting());
         }
         try {
-            List<NodeId> old = found.get().survivors().keySet().stream()
-                    .filter(this::runsEarlierRelease)
-                    .toList();
-            if (!old.isEmpty()) {
-                return refusal(
-                        "Start %s with this release first. Under the earlier one, a replica with writes that are given up could answer."
-                                .formatted(names(old)));
-            }
+
             log.vouchFor(found.get()).join();
         } catch (CompletionException e) {
             throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a survivor did not answer: " + e.getMessage());
         }
         return new VouchReply(Optional.empty());
-    }
-
-    /** Such a node could be elected, and would then know nothing of the generations that it must skip. */
-    private boolean runsEarlierRelease(NodeId node) {
-        int level = transport
-                .call(node, ToWorker.FEATURE_LEVEL, null)
-                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                .join();
-        return level < ReplicatedLog.LEVEL_THAT_SKIPS_GENERATIONS;
     }
 
     private static VouchReply refusal(String why) {

@@ -28,7 +28,7 @@ final class Pins {
     synchronized void observe(ToWorker.Probe probe) {
         published = Collections.max(List.of(published, probe.published()));
         newest = Collections.max(List.of(newest, published, probe.latest()));
-        relieved = probe.relieved().orElse(Collections.emptySortedSet());
+        relieved = probe.relieved();
     }
 
     /** Whether the node is slow and others have taken over its shards, so that a read there is better begun again. */

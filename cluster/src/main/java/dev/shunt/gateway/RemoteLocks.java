@@ -31,9 +31,8 @@ final class RemoteLocks {
         this.coordinator = coordinator;
     }
 
-    /** They are not {@code supported} if the coordinator may be of an earlier release, and then lock nothing. */
-    RowLocks open(WritePart.Id holder, boolean supported) {
-        var locks = new Held(holder, supported);
+    RowLocks open(WritePart.Id holder) {
+        var locks = new Held(holder);
         open.add(locks);
         return locks;
     }
@@ -54,24 +53,17 @@ final class RemoteLocks {
 
     private final class Held implements RowLocks {
         private final WritePart.Id holder;
-        private final boolean supported;
         private final LongOpenHashSet hashes = new LongOpenHashSet(0);
         private final KeyBounds.Builder bounds = new KeyBounds.Builder();
         private long grantedAt;
 
-        Held(WritePart.Id holder, boolean supported) {
+        Held(WritePart.Id holder) {
             this.holder = holder;
-            this.supported = supported;
         }
 
         @Override
         public long number() {
             return holder.sequence();
-        }
-
-        @Override
-        public boolean areSupported() {
-            return supported;
         }
 
         @Override
@@ -82,7 +74,7 @@ final class RemoteLocks {
 
         @Override
         public boolean renew(StoreId table, List<byte[]> keys) {
-            boolean due = supported && System.nanoTime() - grantedAt > SAFE_FOR.toNanos();
+            boolean due = System.nanoTime() - grantedAt > SAFE_FOR.toNanos();
             if (due) {
                 lock(table, keys);
             }
@@ -106,10 +98,9 @@ final class RemoteLocks {
         }
 
         private void lock(KeysWritten keys) {
-            if (supported) {
-                var _ = coordinator.ask(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, false));
-                keys.hashes().ifPresent(granted -> remember(granted, keys.bounds()));
-            }
+
+            var _ = coordinator.ask(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, false));
+            keys.hashes().ifPresent(granted -> remember(granted, keys.bounds()));
         }
 
         private synchronized void remember(long[] granted, List<KeyBounds> within) {
@@ -127,9 +118,8 @@ final class RemoteLocks {
         /** If this is lost, the next to come takes the locks after a wait. */
         private synchronized void unlock(Optional<long[]> some) {
             some.ifPresentOrElse(given -> LongStream.of(given).forEach(hashes::remove), hashes::clear);
-            if (supported) {
-                var _ = coordinator.call(ToCoordinator.UNLOCK, new ToCoordinator.Unlock(holder, some));
-            }
+
+            var _ = coordinator.call(ToCoordinator.UNLOCK, new ToCoordinator.Unlock(holder, some));
         }
     }
 }

@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
 final class WriteSender {
@@ -36,20 +35,15 @@ final class WriteSender {
 
     private static final Duration PATIENCE_UNTIL_VISIBLE = Duration.ofMinutes(10);
 
-    private static final int LEVEL_THAT_TELLS_OF_LOADS = 2;
-    private static final int LEVEL_THAT_TELLS_OF_DELETIONS = 2;
-
     private final long gateway;
     private final CoordinatorLink coordinator;
-    private final IntSupplier featureLevel;
     private final Duration failover;
     private final Map<Catalog.Writable, Long> fingerprints = new ConcurrentHashMap<>();
     private final TreeSet<Long> open = new TreeSet<>();
     private long lastSequence;
 
     /** {@code failover} is how long a committed load waits for a new coordinator. */
-    WriteSender(long gateway, CoordinatorLink coordinator, IntSupplier featureLevel, Duration failover) {
-        this.featureLevel = featureLevel;
+    WriteSender(long gateway, CoordinatorLink coordinator, Duration failover) {
         this.failover = failover;
         this.gateway = gateway;
         this.coordinator = coordinator;
@@ -66,10 +60,6 @@ final class WriteSender {
     /** A name for a transaction's locks, which no commit has. */
     synchronized WritePart.Id newHolder() {
         return new WritePart.Id(gateway, ++lastSequence);
-    }
-
-    boolean tellsOfDeletions() {
-        return featureLevel.getAsInt() >= LEVEL_THAT_TELLS_OF_DELETIONS;
     }
 
     /**
@@ -92,43 +82,13 @@ final class WriteSender {
         long[] tables = write.tables().stream()
                 .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
                 .toArray();
-        if (tellsOfDeletions()) {
-            return deliver(
-                    write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load, Optional.of(deletions)));
-        }
-        // The ledger of an earlier release can only refuse any write of a counted key, and closes a load that it
-        // refuses.
-        KeysRead counted = deletions.counted();
-        Outcome outcome =
-                deliver(write, new WritePart.Conditions(tables, reads.plus(counted), write.sourceOffset(), load));
-        return outcome instanceof Outcome.Conflict
-                        && load.isEmpty()
-                        && !counted.tables().isEmpty()
-                        && areUnchanged(reads, tables)
-                ? new Outcome.Recount()
-                : outcome;
-    }
-
-    /** Asks with an empty transaction. If a key that was read has been written, no recount can save the commit. */
-    private boolean areUnchanged(KeysRead reads, long[] tables) {
-        if (reads.tables().isEmpty()) {
-            return true;
-        }
-        var nothing = new Write(List.of(), List.of(), List.of(), Optional.empty());
-        try {
-            return deliver(nothing, new WritePart.Conditions(tables, reads, Optional.empty(), Optional.empty()))
-                    instanceof Outcome.Committed;
-        } catch (SqlException _) {
-            // Whatever became of this one, the client's own transaction has been refused.
-            return false;
-        }
+        return deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load, deletions));
     }
 
     /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */
     private boolean isLoading(CommitPoint point) {
         try {
-            return featureLevel.getAsInt() >= LEVEL_THAT_TELLS_OF_LOADS
-                    && coordinator.ask(ToCoordinator.IS_LOADING, point, failover);
+            return coordinator.ask(ToCoordinator.IS_LOADING, point, failover);
         } catch (SqlException failure) {
             throw notYetVisible(failure);
         }

@@ -31,7 +31,7 @@ public record ClusterState(
     /** The catalog that has the table of ticks, if any has. The first version with a clock needs them before its swap. */
     public Catalog catalogOfTheClock() {
         Catalog live = journal.live().catalog();
-        if (live.tables().containsKey(ClockTables.TICKS) || !isAtLevel(2)) {
+        if (live.tables().containsKey(ClockTables.TICKS)) {
             return live;
         }
         return journal.inTransition().stream()
@@ -39,15 +39,6 @@ public record ClusterState(
                 .filter(next -> next.tables().containsKey(ClockTables.TICKS))
                 .findFirst()
                 .orElse(live);
-    }
-
-    boolean isAtLevel(int featureLevel) {
-        return shape.filter(known -> known.featureLevel() >= featureLevel).isPresent();
-    }
-
-    /** Whether the log has set a lower level. Until it sets one, the cluster has the level at which it was founded. */
-    boolean isHeldBelowLevel(int featureLevel) {
-        return shape.isPresent() && !isAtLevel(featureLevel);
     }
 
     Optional<ClusterState> reshape(ClusterShape next) {

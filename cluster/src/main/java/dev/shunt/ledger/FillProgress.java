@@ -5,13 +5,11 @@ import dev.shunt.engine.build.ScanCount;
 import dev.shunt.engine.build.ScanId;
 import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
-import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -32,7 +30,7 @@ public record FillProgress(
         Map<Integer, Long> rowsRescannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
         Map<NodeId, Long> diskBytesByNode,
-        @Since(2) Optional<Map<ScanId, Long>> rowsReachedByScan) {
+        Map<ScanId, Long> rowsReachedByScan) {
     public FillProgress(
             long migration,
             boolean undoing,
@@ -49,7 +47,7 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytesByNode,
-                Optional.empty());
+                Map.of());
     }
 
     public static FillProgress none(long migration) {
@@ -164,7 +162,7 @@ public record FillProgress(
                 sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
                 sum(diskBytesByNode, later.diskBytesByNode),
-                furthest(later.rowsReachedByScan.orElse(Map.of())));
+                furthest(later.rowsReachedByScan));
     }
 
     public FillProgress at(Map<ScanId, ScanCount> scans) {
@@ -182,13 +180,13 @@ public record FillProgress(
     }
 
     public long rowsReached(ScanId scan) {
-        return rowsReachedByScan.orElse(Map.of()).getOrDefault(scan, 0L);
+        return rowsReachedByScan.getOrDefault(scan, 0L);
     }
 
-    private Optional<Map<ScanId, Long>> furthest(Map<ScanId, Long> others) {
+    private Map<ScanId, Long> furthest(Map<ScanId, Long> others) {
         var all = new TreeMap<>(others);
-        rowsReachedByScan.ifPresent(own -> own.forEach((scan, rows) -> all.merge(scan, rows, Math::max)));
-        return all.isEmpty() ? Optional.empty() : Optional.of(all);
+        rowsReachedByScan.forEach((scan, rows) -> all.merge(scan, rows, Math::max));
+        return all;
     }
 
     private static <K extends Comparable<K>> Map<K, Long> sum(Map<K, Long> first, Map<K, Long> second) {

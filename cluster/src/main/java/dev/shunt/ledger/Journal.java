@@ -285,15 +285,16 @@ public record Journal(
     }
 
     /** Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards. */
-    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation, boolean keepsWindow) {
+    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
                     step.reason(),
+                    step.awaitsAgreement(),
                     committed,
                     generation,
                     migration.pacing().allowedRowsPerSecond(),
-                    migration.windowEndsAtMillis().filter(_ -> keepsWindow));
+                    migration.windowEndsAtMillis());
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });

@@ -3,7 +3,6 @@ package dev.shunt.ledger;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.change.Blocker;
-import dev.shunt.change.Phase;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
@@ -12,7 +11,6 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
@@ -20,7 +18,6 @@ import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
-import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
@@ -29,10 +26,8 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.value.Since;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -66,16 +61,16 @@ public final class Ledger implements LogApplier {
             SetAsides setAside,
             long publishedAtMillis,
             Optional<Interim> interim,
-            @Since(2) Optional<Semantics> semantics,
-            @Since(2) Optional<TwinnedLoads> twinned) {}
-
-    private static final int LEVEL_THAT_HEEDS_INTERIMS = 3;
+            Optional<Step.AdoptSemantics> semantics,
+            TwinnedLoads twinned,
+            boolean holdsUpgrades) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
-    private Optional<Semantics> semantics = Optional.empty();
+    private Optional<Step.AdoptSemantics> semantics = Optional.empty();
+    private boolean holdsUpgrades;
     private TwinnedLoads twinned = TwinnedLoads.NONE;
     private long publishedAtMillis;
     private CommitTimes commitTimes = new CommitTimes();
@@ -84,7 +79,7 @@ public final class Ledger implements LogApplier {
 
     private Transactions transactions = new Transactions(Transactions.EMPTY);
     /** By their fingerprints. */
-    private Map<Long, StoreId> liveTables = Map.of();
+    private Set<Long> liveTables = Set.of();
 
     public Ledger(Leadership leadership) {
         this.leadership = leadership;
@@ -104,9 +99,13 @@ public final class Ledger implements LogApplier {
         return setAside;
     }
 
-    /** Those under which the stores were computed. */
-    public synchronized Semantics semantics() {
-        return semantics.orElse(Semantics.UNRECORDED);
+    /** Those under which the stores were computed. Empty until the first coordinator has recorded its own. */
+    public synchronized Optional<Step.AdoptSemantics> semantics() {
+        return semantics;
+    }
+
+    public synchronized boolean holdsUpgrades() {
+        return holdsUpgrades;
     }
 
     /** When the frontier last moved, by the clock of the coordinator that moved it. */
@@ -129,10 +128,9 @@ public final class Ledger implements LogApplier {
         return interim.map(Interim::publication).orElse(state.published());
     }
 
-    /** The newest epoch from which all views are read: an interim one only if it has twins. */
+    /** The newest epoch from which all views are read. */
     public synchronized Publication readable() {
-        return interim.filter(epoch -> epoch.twins().isPresent())
-                .map(Interim::publication)
+        return interim.map(Interim::publication)
                 .filter(epoch -> epoch.version() >= state.published().version())
                 .orElse(state.published());
     }
@@ -140,22 +138,6 @@ public final class Ledger implements LogApplier {
     /** The same for a change, to which an epoch in the middle of a load is of use only if that does not reach it. */
     public synchronized Publication frontierFor(PlanFootprint footprint) {
         return isReachedByLoad(footprint) ? state.published() : readable();
-    }
-
-    /**
-     * Whether a swap has ended, or a hold become ready, on account of an interim epoch that some nodes may take no notice of.
-     * They would find a further swap or a release void, so none may be proposed until the frontier has caught up.
-     */
-    public synchronized boolean isAheadOfOlderNodes() {
-        Journal journal = state.journal();
-        Publication frontier = state.published();
-        return state.isHeldBelowLevel(LEVEL_THAT_HEEDS_INTERIMS)
-                && interim.isPresent()
-                && (frontier.version() < journal.live().number()
-                        || journal.held().stream()
-                                .filter(held -> held.phase() == Phase.HELD)
-                                .anyMatch(held -> !frontier.held()
-                                        .contains(held.migration().id())));
     }
 
     public synchronized boolean hasLargeLoad() {
@@ -167,7 +149,7 @@ public final class Ledger implements LogApplier {
         return transactions.largeLoad().flatMap(LargeLoad::progress);
     }
 
-    /** Those of the large load, if it has twins. It is the same object for as long as they stay the same. */
+    /** Those of the large load. It is the same object for as long as they stay the same. */
     public synchronized Optional<LoadLocks> locks() {
         return transactions.locks();
     }
@@ -179,7 +161,7 @@ public final class Ledger implements LogApplier {
 
     /** Whether reads use the epoch before the large load, which a new generation would not have. */
     public synchronized boolean needsEpochBeforeLoad() {
-        return hasLargeLoad() && (locks().isEmpty() || reservingLoad().isPresent());
+        return reservingLoad().isPresent();
     }
 
     /**
@@ -194,16 +176,9 @@ public final class Ledger implements LogApplier {
                         twins.reach(migration.footprint()) || reservingLoad().equals(Optional.of(twins.load())));
     }
 
-    /** If there is a large load that cannot be read yet. One without twins is in the way of everything. */
+    /** If there is a large load that cannot be read yet.  */
     private boolean isReachedByLoad(PlanFootprint footprint) {
-        return twinned.all().isEmpty()
-                || (hasLargeLoad() && locks().isEmpty())
-                || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
-    }
-
-    /** Beside the load that holds the {@link #locks}. */
-    public synchronized Optional<StoreId> twinOf(StoreId store) {
-        return largeLoad().flatMap(twinned::of).flatMap(twins -> twins.twinOf(store));
+        return twinned.all().isEmpty() || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
     }
 
     /** The same stores, with its origin in the place of each twin. Twins that have gone are left out. */
@@ -249,7 +224,7 @@ public final class Ledger implements LogApplier {
         return transactions.reservingLoad();
     }
 
-    /** The rows of the large load, and of the writes behind it, that have yet to enter the backlog. */
+    /** The rows of the large load that have yet to enter the backlog. */
     public synchronized long queuedRows() {
         return transactions.largeLoad().map(LargeLoad::queuedRows).orElse(0L);
     }
@@ -258,20 +233,9 @@ public final class Ledger implements LogApplier {
      * Whether a large load keeps this part from being taken now, though others may be.
      *
      * @param largeRows as in {@link Step.AcceptWrites}
-     * @param slackRows how many may wait behind the load before it has moved
-     * @param mostBytes what the writes that wait behind the load may take
      */
-    public synchronized boolean holdsBack(WritePart part, long largeRows, long slackRows, long mostBytes) {
-        return transactions.mustWait(part, largeRows)
-                || transactions
-                        .largeLoad()
-                        .filter(load -> load.isFull(slackRows, mostBytes) && !transactions.hasReserved(part))
-                        .flatMap(LargeLoad::progress)
-                        .filter(load -> part.commitIf().stream()
-                                .flatMapToLong(conditions -> Arrays.stream(conditions.tables()))
-                                .anyMatch(table -> liveTables.containsKey(table)
-                                        && load.tables().contains(liveTables.get(table))))
-                        .isPresent();
+    public synchronized boolean holdsBack(WritePart part, long largeRows) {
+        return transactions.mustWait(part, largeRows);
     }
 
     /** All that were ever written or deleted. */
@@ -308,16 +272,9 @@ public final class Ledger implements LogApplier {
                         writes.load().flatMap(twinned::of)));
     }
 
-    /**
-     * The committed writes after a point that may be of these keys, in the order in which they will be computed. Empty if a
-     * checkpoint has passed the point.
-     */
-    public synchronized Optional<List<Portion>> portionsAfter(CommitPoint point, KeyBounds keys) {
-        Stream<Portion> queued = transactions.largeLoad().stream().flatMap(load -> load.queuedFor(keys));
-        return transactions
-                .backlog()
-                .after(point)
-                .map(backlog -> Stream.concat(backlog, queued).toList());
+    /** The writes in the backlog after a point, in the order in which they will be computed. Empty if a checkpoint has passed it. */
+    public synchronized Optional<List<Portion>> portionsAfter(CommitPoint point) {
+        return transactions.backlog().after(point).map(Stream::toList);
     }
 
     public synchronized long unpublishedRows() {
@@ -449,16 +406,10 @@ public final class Ledger implements LogApplier {
                 new Verdict(
                         true,
                         step.parts().stream()
-                                .map(part -> transactions.accept(
-                                        part,
-                                        writableTables(),
-                                        this::isDurable,
-                                        this::twinOf,
-                                        !state.isHeldBelowLevel(LoadLocks.LEVEL_THAT_GIVES_WAY),
-                                        step))
+                                .map(part -> transactions.accept(part, writableTables(), this::isDurable, step))
                                 .toList());
-            case Step.AdvanceLoad(long rows, Optional<Boolean> dividing) -> {
-                transactions.advanceLoad(rows, dividing.orElse(false));
+            case Step.AdvanceLoad(long rows) -> {
+                transactions.advanceLoad(rows);
                 yield Verdict.APPLIED;
             }
             case Step.ReserveLoad step -> transactions.reserve(step) ? Verdict.APPLIED : Verdict.VOID;
@@ -475,7 +426,11 @@ public final class Ledger implements LogApplier {
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.SkipGenerations(long upTo) -> moveTo(state.skipGenerations(upTo));
             case Step.AdoptSemantics step -> {
-                semantics = Optional.of(step.semantics());
+                semantics = Optional.of(step);
+                yield Verdict.APPLIED;
+            }
+            case Step.HoldUpgrades(boolean held) -> {
+                holdsUpgrades = held;
                 yield Verdict.APPLIED;
             }
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
@@ -503,12 +458,8 @@ public final class Ledger implements LogApplier {
     private Verdict requeue(Step.Requeue step) {
         Journal journal = state.journal();
         ClusterState ended = state.withGenerationEnded();
-        Optional<ClusterState> next = journal.requeue(
-                        step,
-                        committed(),
-                        ended.generation().number(),
-                        !state.isHeldBelowLevel(Restart.LEVEL_THAT_KEEPS_WINDOWS))
-                .map(ended::journalled);
+        Optional<ClusterState> next =
+                journal.requeue(step, committed(), ended.generation().number()).map(ended::journalled);
         if (next.isPresent()) {
             List<StoreId> stopped = journal.running(step.migration())
                     .orElseThrow()
@@ -516,7 +467,7 @@ public final class Ledger implements LogApplier {
             if (!stopped.isEmpty()) {
                 String reason = "migration %d had stopped it, and begins again".formatted(step.migration());
                 setAside = setAside.with(
-                        new Step.SetAsideStores(stopped, SetAside.Cause.HEAVY_WRITE, reason, step.atMillis()),
+                        new Step.SetAsideStores(stopped, SetAside.Cause.STOPPED, reason, step.atMillis()),
                         next.get(),
                         false);
             }
@@ -545,27 +496,20 @@ public final class Ledger implements LogApplier {
      */
     private boolean servesItsVersions(Interim epoch) {
         Journal journal = state.journal();
-        return epoch.twins().isPresent()
-                && journal.swapping()
-                        .map(current -> Collections.disjoint(
-                                current.migration().footprint().changed(),
-                                epoch.unreadableIn(journal.live().catalog())))
-                        .orElse(true);
+        return journal.swapping()
+                .map(current -> Collections.disjoint(
+                        current.migration().footprint().changed(),
+                        epoch.unreadableIn(journal.live().catalog())))
+                .orElse(true);
     }
 
     /**
      * A rebuild stops views at the end of the log, which must then not be in the middle of a load. So one that a load has
-     * overtaken since its admission is void, and will be queued. Nodes of level 1 let the rest of the load in instead.
+     * overtaken since its admission is void, and will be queued.
      */
     private Verdict begin(Step.BeginMigration step) {
-        if (step.migration().plan().rebuild().isPresent()
-                && state.journal().begin(step, committed()).isPresent()) {
-            if (hasLargeLoad()
-                    && state.shape().filter(shape -> shape.featureLevel() > 1).isPresent()) {
-                return Verdict.VOID;
-            }
-            transactions.reservingLoad().ifPresent(transactions::abandonLoad);
-            transactions.advanceLoad(Long.MAX_VALUE, false);
+        if (step.migration().plan().rebuild().isPresent() && hasLargeLoad()) {
+            return Verdict.VOID;
         }
         return moveTo(state.journal().begin(step, committed()).map(state::journalled));
     }
@@ -575,11 +519,11 @@ public final class Ledger implements LogApplier {
         Catalog withClock = state.catalogOfTheClock();
         if (withClock.tables().containsKey(ClockTables.TICKS)
                 && state.journal().live().catalog().table(ClockTables.TICKS).isEmpty()) {
-            var tables = new HashSet<>(liveTables.keySet());
+            var tables = new HashSet<>(liveTables);
             tables.add(WritePart.fingerprint(withClock.tables().get(ClockTables.TICKS)));
             return tables;
         }
-        return liveTables.keySet();
+        return liveTables;
     }
 
     /** The gateway has checked this too, and that is enough for as long as the nodes have never changed. */
@@ -609,16 +553,10 @@ public final class Ledger implements LogApplier {
         return Verdict.APPLIED;
     }
 
-    private static Map<Long, StoreId> fingerprints(ClusterState state) {
+    private static Set<Long> fingerprints(ClusterState state) {
         return state.journal().live().catalog().tables().values().stream()
-                .collect(Collectors.toMap(
-                        WritePart::fingerprint, table -> table.store().id()));
-    }
-
-    /** An older node that restored it would be ahead of those that had applied the log, and not know. */
-    @Override
-    public boolean allowsSnapshot() {
-        return !isAheadOfOlderNodes();
+                .map(WritePart::fingerprint)
+                .collect(Collectors.toSet());
     }
 
     @Override
@@ -631,7 +569,8 @@ public final class Ledger implements LogApplier {
                 publishedAtMillis,
                 interim,
                 semantics,
-                Optional.of(twinned).filter(some -> !some.equals(TwinnedLoads.NONE)));
+                twinned,
+                holdsUpgrades);
         return output -> Codec.write(saved, output);
     }
 
@@ -644,7 +583,8 @@ public final class Ledger implements LogApplier {
         publishedAtMillis = saved.publishedAtMillis;
         interim = saved.interim;
         semantics = saved.semantics;
-        twinned = saved.twinned.orElse(TwinnedLoads.NONE);
+        twinned = saved.twinned;
+        holdsUpgrades = saved.holdsUpgrades;
         transactions = new Transactions(saved.transactions);
         commitTimes = new CommitTimes();
         noteCommitTime();

@@ -6,7 +6,6 @@ import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
-import dev.shunt.value.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,40 +18,26 @@ import java.util.Optional;
  * <p>The ledger knows only the bounds of the keys. Within those it takes what the coordinator has {@linkplain Step.Cleared
  * cleared} against the keys themselves.
  *
- * <p>A blind load, which nobody has been told of yet, gives way instead: it counts as committed at its end, where readers see
- * it. A change of one of its keys then goes to the twin alone, as the load overwrites it.
- *
  * @param rows absent while the load has only reserved its place, and all keys within the bounds are locked
  * @param source whose offset the load has moved. Its later rows must not be seen first
  */
-public record LoadLocks(
-        long load,
-        List<KeyBounds> bounds,
-        Optional<LoadManifest> rows,
-        Optional<String> source,
-        @Since(3) Optional<Boolean> blind) {
-    public static final int LEVEL_THAT_GIVES_WAY = 3;
+public record LoadLocks(long load, List<KeyBounds> bounds, Optional<LoadManifest> rows, Optional<String> source) {
 
-    static LoadLocks of(LoadManifest rows, WritePart.Conditions conditions, boolean mayGiveWay) {
+    static LoadLocks of(LoadManifest rows, WritePart.Conditions conditions) {
         return new LoadLocks(
                 rows.load(),
                 rows.keys().bounds(),
                 Optional.of(rows),
-                conditions.sourceOffset().map(SourceOffset::name),
-                Optional.of(conditions.isBlind()).filter(_ -> mayGiveWay));
+                conditions.sourceOffset().map(SourceOffset::name));
     }
 
     /** For a load that had reserved its place, and has read its rows there. */
     static LoadLocks ofReserved(LoadManifest rows) {
-        return new LoadLocks(rows.load(), rows.keys().bounds(), Optional.of(rows), Optional.empty(), Optional.empty());
+        return new LoadLocks(rows.load(), rows.keys().bounds(), Optional.of(rows), Optional.empty());
     }
 
     static LoadLocks ofBounds(long load, List<KeyBounds> bounds) {
-        return new LoadLocks(load, bounds, Optional.empty(), Optional.empty(), Optional.empty());
-    }
-
-    public boolean givesWay() {
-        return blind.orElse(false);
+        return new LoadLocks(load, bounds, Optional.empty(), Optional.empty());
     }
 
     /** The hashes of a transaction's keys that may be locked. Empty if it must wait whichever are. */

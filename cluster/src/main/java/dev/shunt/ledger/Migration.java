@@ -14,7 +14,6 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
-import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,7 +28,7 @@ import java.util.Optional;
  * @param undoes a sentence for each earlier migration that it undoes, perhaps without its author knowing
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
  * @param windowMillis its budget's, less the way back from a rebuild, which later migrations must leave it room to keep
- * @param options what it was asked for with, in case it must be planned again. Absent if it began at feature level 1
+ * @param options what it was asked for with, in case it must be planned again
  */
 public record Migration(
         long id,
@@ -43,7 +42,7 @@ public record Migration(
         long reservedDiskBytes,
         Optional<Long> windowMillis,
         long startedAtMillis,
-        @Since(2) Optional<PlanOptions> options) {
+        PlanOptions options) {
     public String author() {
         return submission.author();
     }

@@ -10,7 +10,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.planner.GraphVersion;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,7 +26,7 @@ public record QueuedMigration(
         Optional<Expectation> expected,
         List<TableChange> tables,
         Claim claim,
-        @Since(2) Optional<Restart> restart) {
+        Optional<Restart> restart) {
     /** One that has never begun. */
     public QueuedMigration(
             long id,
@@ -43,7 +42,7 @@ public record QueuedMigration(
     static QueuedMigration restarting(Migration migration, Restart restart) {
         GraphVersion next = migration.plan().next();
         // A full refresh is right whatever was asked for, and reuse is not.
-        boolean fullRefresh = migration.options().map(PlanOptions::fullRefresh).orElse(true);
+        boolean fullRefresh = migration.options().fullRefresh();
         // Its share is in the restart. Its limits have been judged, and what was admitted is not stopped for passing
         // them.
         var options =

@@ -2,13 +2,13 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
-import dev.shunt.value.Since;
 import java.util.Optional;
 
 /**
  * Marks a queued migration that had begun, and has lost what it built. It was admitted, so it begins again.
  *
  * @param reason for people
+ * @param awaitsAgreement whether it must wait until all leaders of shards have the same semantics
  * @param after the end of the log then. It holds any write that was too much for the migration's stores
  * @param generation the first in which the shards have nothing of the earlier plan
  * @param allowedRowsPerSecond its share of the cluster, if it had one
@@ -16,11 +16,11 @@ import java.util.Optional;
  */
 public record Restart(
         String reason,
+        boolean awaitsAgreement,
         CommitPoint after,
         long generation,
         Optional<Double> allowedRowsPerSecond,
-        @Since(3) Optional<Long> windowEndsAtMillis) {
-    static final int LEVEL_THAT_KEEPS_WINDOWS = 3;
+        Optional<Long> windowEndsAtMillis) {
 
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
     public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {

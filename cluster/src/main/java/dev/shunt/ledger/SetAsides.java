@@ -177,6 +177,7 @@ public record SetAsides(List<SetAside> all) {
         // The shards can go back to the published point unless a checkpoint has passed it, in a long transaction, or
         // reads have.
         boolean freezes = added.isCatchingUp()
+                && step.cause() != SetAside.Cause.OTHER_SEMANTICS
                 && frontierIsLatest
                 && kept.size() == all.size()
                 && journal.freeze().isEmpty()
@@ -253,12 +254,10 @@ public record SetAsides(List<SetAside> all) {
             if (all.stream().noneMatch(earlier -> earlier.affects(view))
                     && view.stores().map(stores::get).allMatch(Store.Derived.class::isInstance)) {
                 views.add(name);
-                // A voter of the release before would not take these images, so they wait for the feature level.
                 Stream<StoreId> clock = live.catalog()
                         .clockStoresOf(view)
-                        .filter(store -> state.isAtLevel(2)
-                                && all.stream()
-                                        .noneMatch(earlier -> earlier.stores().contains(store)));
+                        .filter(store -> all.stream()
+                                .noneMatch(earlier -> earlier.stores().contains(store)));
                 Stream.concat(view.stores(), clock)
                         .filter(store -> !added.stores().contains(store))
                         .forEach(store -> images.putIfAbsent(

@@ -11,9 +11,7 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.value.Since;
 import java.util.List;
-import java.util.Optional;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
 public sealed interface Step {
@@ -22,13 +20,11 @@ public sealed interface Step {
 
     /**
      * A load of {@code largeRows} or more enters the backlog only by {@link AdvanceLoad}.
-     *
-     * @param cleared present if such a load gets {@link Twins} and {@link LoadLocks}
+     * It gets {@link Twins} and {@link LoadLocks}.
      */
-    record AcceptWrites(
-            List<WritePart> parts, long largeRows, @Since(2) Optional<List<Cleared>> cleared) implements Step {
+    record AcceptWrites(List<WritePart> parts, long largeRows, List<Cleared> cleared) implements Step {
         public AcceptWrites(List<WritePart> parts, long largeRows) {
-            this(parts, largeRows, Optional.empty());
+            this(parts, largeRows, List.of());
         }
 
         public AcceptWrites(List<WritePart> parts) {
@@ -36,40 +32,14 @@ public sealed interface Step {
         }
     }
 
-    /**
-     * Says that a transaction has none of the keys that this large load has locked.
-     *
-     * @param overwritten the hashes of those that it writes all the same, as the load {@linkplain LoadLocks#givesWay gives way}
-     */
-    record Cleared(
-            WritePart.Id transaction, long load, @Since(3) Optional<List<Long>> overwritten) {
-        public Cleared(WritePart.Id transaction, long load) {
-            this(transaction, load, Optional.empty());
-        }
-    }
+    /** Says that a transaction has none of the keys that this large load has locked. */
+    record Cleared(WritePart.Id transaction, long load) {}
 
-    /**
-     * Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds.
-     *
-     * @param twinned true if it gets {@link Twins} and {@link LoadLocks}
-     */
-    record ReserveLoad(
-            long load, List<KeyBounds> bounds, @Since(2) Optional<Boolean> twinned) implements Step {
-        public ReserveLoad(long load, List<KeyBounds> bounds) {
-            this(load, bounds, Optional.empty());
-        }
-    }
+    /** Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds. */
+    record ReserveLoad(long load, List<KeyBounds> bounds) implements Step {}
 
-    /**
-     * Lets so many more rows of the large load into the backlog, if there still is one.
-     *
-     * @param dividing true if a slice that has more is divided; otherwise it enters whole
-     */
-    record AdvanceLoad(long rows, @Since(2) Optional<Boolean> dividing) implements Step {
-        public AdvanceLoad(long rows) {
-            this(rows, Optional.empty());
-        }
-    }
+    /** Lets so many more rows of the large load into the backlog, if there still is one. A slice that has more is divided. */
+    record AdvanceLoad(long rows) implements Step {}
 
     record PublishInterim(Interim interim, long atMillis) implements Step {}
 
@@ -90,12 +60,17 @@ public sealed interface Step {
     record StartGeneration(Generation generation, CheckpointId from) implements Step {}
 
     /** Ends the generation, and leaves the numbers up to this one unused. */
-    @Since(2)
     record SkipGenerations(long upTo) implements Step {}
 
-    /** Says that every store that is not set aside is as these semantics would have computed it. */
-    @Since(2)
-    record AdoptSemantics(Semantics semantics) implements Step {}
+    /**
+     * Says that every store that is not set aside is as these semantics would have computed it.
+     *
+     * @param inheritsPlans whether some view without stores may still be as another version has planned it
+     */
+    record AdoptSemantics(Semantics semantics, boolean inheritsPlans) implements Step {}
+
+    /** While they are held, the feature level is not raised unasked. */
+    record HoldUpgrades(boolean held) implements Step {}
 
     record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
 
@@ -113,15 +88,19 @@ public sealed interface Step {
      * Carries a running migration out by another plan, from its start, and ends the generation, so that nothing which was
      * built by the old plan can be recorded for the new.
      */
-    @Since(2)
     record Replan(Migration migration, int firstFreeNumber) implements Step {}
 
     /**
      * Frees a running migration's hidden state, puts it back in the queue under its number, and ends the generation. Views
      * that it had stopped are set aside.
+     *
+     * @param awaitsAgreement as in {@link Restart}
      */
-    @Since(2)
-    record Requeue(long migration, String reason, long atMillis) implements Step {}
+    record Requeue(long migration, String reason, boolean awaitsAgreement, long atMillis) implements Step {
+        public Requeue(long migration, String reason, long atMillis) {
+            this(migration, reason, false, atMillis);
+        }
+    }
 
     /** The point of no return: the new catalog and dataflow replace the old. */
     record Swap(long migration, long atMillis) implements Step {}

@@ -1,6 +1,5 @@
 package dev.shunt.ledger;
 
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -19,10 +18,4 @@ public record Submission(
         Optional<String> commit,
         boolean revert,
         boolean hold,
-        long atMillis) {
-    /** Earlier releases logged requests that lacked these, and such a log must still start. */
-    public Submission {
-        token = Objects.requireNonNullElse(token, "");
-        author = Objects.requireNonNullElse(author, "");
-    }
-}
+        long atMillis) {}

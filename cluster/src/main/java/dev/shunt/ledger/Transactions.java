@@ -3,8 +3,6 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
-import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeptFiles;
@@ -15,7 +13,6 @@ import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
-import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -24,9 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
@@ -41,7 +36,7 @@ final class Transactions {
             List<SourceOffsets.Move> sourceOffsets,
             OpenLoads.Saved loads,
             Optional<LargeLoad.Saved> largeLoad,
-            @Since(2) Optional<RecentKeys.Saved> recentDeletions) {}
+            RecentKeys.Saved recentDeletions) {}
 
     static final Saved EMPTY = new Saved(
             Backlog.EMPTY,
@@ -51,22 +46,21 @@ final class Transactions {
             List.of(),
             OpenLoads.EMPTY,
             Optional.empty(),
-            Optional.empty());
+            RecentKeys.EMPTY);
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
+    private final RecentKeys recentDeletions;
     private final Outcomes outcomes;
     private final OpenLoads loads;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final SourceOffsets sourceOffsets;
     private Optional<LargeLoad> largeLoad;
-    /** From the first commit that lists its deletions, as earlier releases cannot keep these. */
-    private Optional<RecentKeys> recentDeletions;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
-        recentDeletions = saved.recentDeletions.map(RecentKeys::new);
+        recentDeletions = new RecentKeys(saved.recentDeletions);
         outcomes = new Outcomes(saved.outcomes);
         loads = new OpenLoads(saved.loads);
         largeLoad = saved.largeLoad.map(LargeLoad::new);
@@ -83,7 +77,7 @@ final class Transactions {
                 sourceOffsets.save(),
                 loads.save(),
                 largeLoad.map(LargeLoad::save),
-                recentDeletions.map(RecentKeys::save));
+                recentDeletions.save());
     }
 
     List<SourceOffset> sourceOffsetsAt(CommitPoint point) {
@@ -121,9 +115,9 @@ final class Transactions {
     }
 
     /** Moves about so many rows of the large load into the backlog, or all that are left. */
-    void advanceLoad(long rows, boolean dividing) {
+    void advanceLoad(long rows) {
         for (long moved = 0; moved < rows && canAdvanceLoad(); ) {
-            Portion next = largeLoad.get().release(dividing ? rows - moved : Long.MAX_VALUE);
+            Portion next = largeLoad.get().release(rows - moved);
             moved += next.range().map(range -> range.to() - range.from()).orElse(next.rows());
             Optional<LoadManifest> locked = locks().flatMap(LoadLocks::rows);
             largeLoad = largeLoad.filter(load -> load.progress().isPresent());
@@ -137,7 +131,7 @@ final class Transactions {
     }
 
     Optional<LoadLocks> locks() {
-        return largeLoad.flatMap(LargeLoad::locks);
+        return largeLoad.map(LargeLoad::locks);
     }
 
     /** All the pieces of the transaction that this part would commit now, if it is not the load that holds the locks. */
@@ -152,20 +146,13 @@ final class Transactions {
                         && !hasReserved(part));
     }
 
-    /** One that was given against an earlier load counts for nothing. */
-    private Optional<Step.Cleared> clearanceOf(WritePart part, Step.AcceptWrites step) {
-        return locks().flatMap(held -> step.cleared().orElse(List.of()).stream()
-                .filter(cleared -> cleared.transaction().equals(part.transaction()) && cleared.load() == held.load())
-                .findFirst());
-    }
-
+    /** A clearance that was given against an earlier load counts for nothing. */
     private boolean isLockedOut(WritePart part, List<ChangeBlock> blocks, Step.AcceptWrites step) {
         return !hasReserved(part)
-                && clearanceOf(part, step).isEmpty()
-                && locks().filter(
-                                held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
-                                        .map(hashes -> hashes.length > 0)
-                                        .orElse(true))
+                && locks().filter(held -> !step.cleared().contains(new Step.Cleared(part.transaction(), held.load())))
+                        .filter(held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
+                                .map(hashes -> hashes.length > 0)
+                                .orElse(true))
                         .isPresent();
     }
 
@@ -206,8 +193,7 @@ final class Transactions {
                 && !hasReserved(part)
                 && part.load()
                         .filter(load -> loads.isOpen(load.load()))
-                        .filter(load ->
-                                load.rows() >= largeRows || !largeLoad.get().canBeFollowedBy(load))
+                        .filter(load -> load.rows() >= largeRows)
                         .isPresent();
     }
 
@@ -232,14 +218,8 @@ final class Transactions {
         staged.remove(transaction);
     }
 
-    /** {@code twins} gives a table's twin beside the large load. */
-    WriteResult accept(
-            WritePart part,
-            Set<Long> liveTables,
-            Predicate<LoadFile> durable,
-            Function<StoreId, Optional<StoreId>> twins,
-            boolean mayGiveWay,
-            Step.AcceptWrites step) {
+    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable, Step.AcceptWrites step) {
+
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
             return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
@@ -266,7 +246,8 @@ final class Transactions {
             return new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
         }
         staged.remove(id);
-        if (part.deletions().filter(this::needsRecount).isPresent()) {
+        Deletions deletions = part.commitIf().get().deletions();
+        if (recentDeletions.conflictsWith(deletions.counted())) {
             // Its load stays open, for the next try.
             outcomes.remember(id, new Outcome.Recount());
             return new WriteResult.Decided(new Outcome.Recount());
@@ -274,17 +255,12 @@ final class Transactions {
         boolean lost = part.load().isPresent()
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
-        UnaryOperator<ChangeBlock> directed = clearanceOf(part, step)
-                .flatMap(Step.Cleared::overwritten)
-                .<UnaryOperator<ChangeBlock>>map(keys -> block -> keptFromOrigins(block, Set.copyOf(keys), twins))
-                .orElse(UnaryOperator.identity());
-        Outcome outcome = lost
-                ? new Outcome.LoadLost()
-                : decide(blocks, directed, part.commitIf().get(), liveTables, mayGiveWay, step);
-        if (outcome instanceof Outcome.Committed(CommitPoint point)) {
-            recentDeletions.ifPresent(recent -> deletedBy(part, blocks)
-                    .filter(keys -> !keys.bounds().isEmpty())
-                    .forEach(keys -> recent.add(point, keys)));
+
+        Outcome outcome =
+                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, step.largeRows());
+        if (outcome instanceof Outcome.Committed(CommitPoint point)
+                && !deletions.keys().bounds().isEmpty()) {
+            recentDeletions.add(point, deletions.keys());
         }
         if (hasReserved(part)) {
             largeLoad.orElseThrow().stopWaiting(part.load().filter(_ -> outcome instanceof Outcome.Committed));
@@ -293,43 +269,8 @@ final class Transactions {
         return new WriteResult.Decided(outcome);
     }
 
-    /** The load's row is in the origin already, or will be. The changes of these keys are only for those who read before its end. */
-    private static ChangeBlock keptFromOrigins(
-            ChangeBlock block, Set<Long> overwritten, Function<StoreId, Optional<StoreId>> twins) {
-        var directed = new ChangeBlock.Builder();
-        block.forEach(change -> {
-            if (overwritten.contains(WritePart.keyHash(change.table(), change.key()))) {
-                twins.apply(change.table())
-                        .ifPresent(twin -> directed.add(new RowChange(twin, change.key(), change.row())));
-            } else {
-                directed.add(change);
-            }
-        });
-        return directed.build();
-    }
-
-    private boolean needsRecount(Deletions deletions) {
-        if (recentDeletions.isEmpty()) {
-            recentDeletions = Optional.of(new RecentKeys(new RecentKeys.Saved(backlog.end(), List.of(), List.of())));
-        }
-        return recentDeletions.get().conflictsWith(deletions.counted());
-    }
-
-    private static Stream<KeysWritten> deletedBy(WritePart part, List<ChangeBlock> blocks) {
-        return part.deletions()
-                .map(Deletions::keys)
-                .or(() -> part.load().map(LoadManifest::keys))
-                .map(Stream::of)
-                .orElseGet(() -> blocks.stream().map(KeysWritten::of));
-    }
-
     private Outcome decide(
-            List<ChangeBlock> blocks,
-            UnaryOperator<ChangeBlock> directed,
-            WritePart.Conditions conditions,
-            Set<Long> liveTables,
-            boolean mayGiveWay,
-            Step.AcceptWrites step) {
+            List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, long largeRows) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
@@ -346,10 +287,7 @@ final class Transactions {
         if (conditions.sourceOffset().isEmpty()
                 || conditions.load().isPresent()
                 || blocks.getFirst().rows() > 0) {
-            conditions
-                    .load()
-                    .ifPresentOrElse(
-                            load -> append(load, conditions, mayGiveWay, step), () -> append(blocks, directed));
+            conditions.load().ifPresentOrElse(load -> append(load, conditions, largeRows), () -> append(blocks));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
@@ -364,27 +302,24 @@ final class Transactions {
         return new Outcome.Committed(backlog.end());
     }
 
-    private void append(List<ChangeBlock> blocks, UnaryOperator<ChangeBlock> directed) {
+    private void append(List<ChangeBlock> blocks) {
         for (int i = 0; i < blocks.size(); i++) {
             ChangeBlock block = blocks.get(i);
             KeysWritten keys = KeysWritten.of(block);
-            Portion portion = largeLoad
-                    .map(large -> large.follow(directed.apply(block), keys))
-                    .orElse(new Portion(block, List.of()));
-            backlog.add(portion, i == blocks.size() - 1, loadInProgress());
+            largeLoad.ifPresent(large -> large.overtakenBy(keys));
+            backlog.add(new Portion(block, List.of()), i == blocks.size() - 1, loadInProgress());
             recentKeys.add(backlog.end(), keys);
         }
     }
 
-    private void append(
-            LoadManifest load, WritePart.Conditions conditions, boolean mayGiveWay, Step.AcceptWrites step) {
+    private void append(LoadManifest load, WritePart.Conditions conditions, long largeRows) {
         List<Portion> portions;
-        if (load.rows() >= step.largeRows()) {
-            largeLoad = Optional.of(new LargeLoad(
-                    backlog.end(), load, step.cleared().map(_ -> LoadLocks.of(load, conditions, mayGiveWay))));
+        if (load.rows() >= largeRows) {
+            largeLoad = Optional.of(new LargeLoad(backlog.end(), load, LoadLocks.of(load, conditions)));
             portions = List.of(Portion.EMPTY);
         } else {
-            portions = largeLoad.map(large -> large.follow(load)).orElseGet(load::portions);
+            largeLoad.ifPresent(large -> large.overtakenBy(load.keys()));
+            portions = load.portions();
         }
         for (int i = 0; i < portions.size(); i++) {
             backlog.add(portions.get(i), i == portions.size() - 1, loadInProgress());

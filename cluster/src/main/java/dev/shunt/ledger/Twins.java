@@ -34,7 +34,6 @@ import java.util.stream.Stream;
  * @param migrations those that had built their hidden state by then, which has twins too
  */
 public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long> migrations, List<Twin> all) {
-    public static final int FEATURE_LEVEL = 2;
 
     /** {@code accumulators} are those that the origin had, complete, when the load began. */
     record Twin(StoreId origin, StoreId id, List<Integer> accumulators) {}

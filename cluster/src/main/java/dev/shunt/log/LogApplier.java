@@ -12,9 +12,6 @@ public interface LogApplier {
     /** Captures the state after the last applied entry. The log is trimmed behind a snapshot. */
     Snapshot snapshot();
 
-    /** While this is false no snapshot is taken, and the log grows. */
-    boolean allowsSnapshot();
-
     void restore(InputStream snapshot) throws IOException;
 
     /** This node leads in {@code term} and has applied all earlier entries. It may already be out of date. */

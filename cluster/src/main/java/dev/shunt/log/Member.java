@@ -170,9 +170,7 @@ final class Member {
     }
 
     Void vouch(Floor given) throws IOException {
-        if (given.term() < ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH) {
-            throw new IOException("this vouch went through a node of an earlier release; upgrade that node first");
-        }
+
         if (!trusted) {
             LOG.warn(
                     "An operator has vouched that no entry after {} and no vote after term {} counts",

@@ -9,9 +9,6 @@ public interface ReplicatedLog {
     /** No run of elections gets this far. Only a vouch does, which makes the time of day in milliseconds the term. */
     long FIRST_TERM_AFTER_A_VOUCH = 1_000_000_000_000L;
 
-    /** Below this feature level, a wrong vouch uses the generations of the history that it gave up again. */
-    int LEVEL_THAT_SKIPS_GENERATIONS = 2;
-
     int MAX_ENTRY_BYTES = 15 << 20;
 
     /**

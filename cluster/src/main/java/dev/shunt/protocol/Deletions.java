@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param locks as in {@link Counts}
  */
 public record Deletions(KeysWritten keys, KeysRead counted, Optional<Long> locks) {
+    public static final Deletions NONE = new Builder().build(Counts.NONE);
+
     /** More are known only by their bounds. */
     private static final int MOST_HASHES = 100_000;
 

@@ -5,10 +5,8 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Downstream;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * An epoch that ended in the middle of a large load. Reads see every write up to its point but the load: what depends on
@@ -24,13 +22,10 @@ public record Interim(
         CommitPoint from,
         List<StoreId> unfinished,
         List<StoreId> changed,
-        @Since(2) Optional<Map<StoreId, StoreId>> twins) {
+        Map<StoreId, StoreId> twins) {
     /** {@code dataflows} are those of all the versions that can be read. */
     public static Interim of(
-            Publication publication,
-            LoadInProgress load,
-            List<Dataflow> dataflows,
-            Optional<Map<StoreId, StoreId>> twins) {
+            Publication publication, LoadInProgress load, List<Dataflow> dataflows, Map<StoreId, StoreId> twins) {
         return new Interim(
                 publication,
                 load.from(),
@@ -41,7 +36,7 @@ public record Interim(
 
     /** The store from which reads take this one's rows. */
     public StoreId readFrom(StoreId store) {
-        return twins.map(byOrigin -> byOrigin.get(store)).orElse(store);
+        return twins.getOrDefault(store, store);
     }
 
     /** The tables and views that the load will change. */

@@ -1,6 +1,5 @@
 package dev.shunt.protocol;
 
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,8 +8,7 @@ import java.util.Optional;
  *
  * @param range present if only a part of each file belongs to it
  */
-public record Portion(
-        ChangeBlock changes, List<LoadFile> files, @Since(2) Optional<Range> range) {
+public record Portion(ChangeBlock changes, List<LoadFile> files, Optional<Range> range) {
     public static final Portion EMPTY = new Portion(ChangeBlock.EMPTY, List.of());
 
     /** The rows from {@code from} up to {@code to} of a slice of {@code of} rows. Each of its files gives the same share. */

@@ -5,7 +5,6 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.value.Lists;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -52,14 +51,6 @@ public record Publication(
                 held.stream().filter(isRunning).toList(),
                 filled.stream().filter(isRunning).toList(),
                 setAside);
-    }
-
-    /** For a read, with groups from {@link SetAside#withholding}. */
-    public Publication withholding(List<SetAside> groups) {
-        return groups.isEmpty()
-                ? this
-                : new Publication(
-                        epoch, point, version, failures, freeze, held, filled, Lists.concatenate(setAside, groups));
     }
 
     /** The store that this one is an image of, for any view that stands at an earlier point, or else itself. */

@@ -12,7 +12,6 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,18 +33,14 @@ public interface ToCoordinator {
     Endpoint<FindWrites, RecentWrites> RECENT_WRITES =
             new Endpoint<>("recent-writes", FindWrites.class, RecentWrites.class);
 
-    @Since(2)
     Endpoint<FindPending, Pending> PENDING = new Endpoint<>("pending", FindPending.class, Pending.class);
 
     /** Gives whether what was committed at the point is a load that is still being applied in parts. */
-    @Since(2)
     Endpoint<CommitPoint, Boolean> IS_LOADING = new Endpoint<>("is-loading", CommitPoint.class, Boolean.class);
 
     /** Is answered once the keys are locked. */
-    @Since(2)
     Endpoint<Locks, Void> LOCK = new Endpoint<>("lock", Locks.class, Void.class);
 
-    @Since(2)
     Endpoint<Unlock, Void> UNLOCK = new Endpoint<>("unlock", Unlock.class, Void.class);
 
     /** Gives whether the load now has its place. */
@@ -164,12 +159,7 @@ public interface ToCoordinator {
      * @param table where the frontier has the rows: in the table itself, or in its twin
      * @param locked the hashes of those of the keys that such a load may write
      */
-    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, StoreId table, long[] locked) {
-        public static Pending none(Frontier frontier, StoreId table) {
-            return new Pending(
-                    Optional.of(frontier), List.of(), frontier.publication().point(), table, new long[0]);
-        }
-    }
+    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, StoreId table, long[] locked) {}
 
     /** {@code again} if an earlier coordinator has granted them. */
     record Locks(WritePart.Id holder, KeysWritten keys, boolean again) {}

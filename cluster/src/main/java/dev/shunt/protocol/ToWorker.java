@@ -25,7 +25,6 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,16 +42,9 @@ public interface ToWorker {
     /** The newest that the node's release supports. */
     Endpoint<Void, Integer> FEATURE_LEVEL = new Endpoint<>("feature-level", Void.class, Integer.class);
 
-    /** That it was asked also tells the node that this term's coordinator compares them. */
-    @Since(2)
     Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
-    /** The text of the one that the node has on its disk. */
-    @Since(2)
-    Endpoint<Void, String> FOUNDING = new Endpoint<>("founding", Void.class, String.class);
-
     /** The users that the node has on its disk. */
-    @Since(2)
     Endpoint<Void, UsersOnDisk> SAVED_USERS = new Endpoint<>("saved-users", Void.class, UsersOnDisk.class);
 
     /** An empty disk has none, and cannot say that nobody was dropped. */
@@ -69,7 +61,6 @@ public interface ToWorker {
     Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
 
     /** Counts in the same shards as {@link #SAMPLE}. */
-    @Since(3)
     Endpoint<KeyScan, KeysCounted> COUNT_KEYS = new Endpoint<>("count-keys", KeyScan.class, KeysCounted.class);
 
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
@@ -100,7 +91,7 @@ public interface ToWorker {
      * @param repairs for those of them that it lacks, a node to copy from
      * @param lagging those of them of which some replica is behind or away
      * @param slowIn why this node counts as slow, if it does
-     * @param relieved the slow or silent nodes that have lost all their leaders, if there are any
+     * @param relieved the slow or silent nodes that have lost all their leaders
      */
     record Probe(
             long term,
@@ -115,7 +106,7 @@ public interface ToWorker {
             SortedSet<ShardId> lagging,
             Optional<Resource> slowIn,
             KeptFiles files,
-            @Since(2) Optional<SortedSet<NodeId>> relieved) {}
+            SortedSet<NodeId> relieved) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
@@ -123,8 +114,6 @@ public interface ToWorker {
      * @param staleOrders how many orders of deposed coordinators this process has refused
      * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
      * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
-     * @param unverified the shards that would be held, if the folder were known to be this cluster's. It is sent at any level, but only
-     *     to a coordinator that can read it.
      */
     record Report(
             long incarnation,
@@ -139,9 +128,8 @@ public interface ToWorker {
             List<Long> openLoads,
             Latencies latencies,
             Optional<Resource> slowIn,
-            @Since(2) Optional<List<Trail.Death>> deaths,
-            @Since(2) Optional<List<StoreId>> interruptedIn,
-            @Since(3) Optional<SortedSet<ShardId>> unverified) {}
+            List<Trail.Death> deaths,
+            List<StoreId> interruptedIn) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
@@ -154,7 +142,7 @@ public interface ToWorker {
             boolean endsTransaction,
             BuildOrder builds,
             WorkLimit limit,
-            @Since(2) Optional<Long> loadKeptFromTwins) {}
+            Optional<Long> loadKeptFromTwins) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(

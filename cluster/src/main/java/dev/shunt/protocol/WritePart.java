@@ -5,7 +5,6 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.value.Since;
 import java.util.Optional;
 
 /**
@@ -27,31 +26,20 @@ public record WritePart(
     /**
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
      * @param load the rows, if they are in files and not in the pieces
-     * @param deletions without them, it may have deleted any key that it writes
      */
     public record Conditions(
             long[] tables,
             KeysRead reads,
             Optional<SourceOffset> sourceOffset,
             Optional<LoadManifest> load,
-            @Since(2) Optional<Deletions> deletions) {
+            Deletions deletions) {
         public Conditions(
                 long[] tables, KeysRead reads, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
-            this(tables, reads, sourceOffset, load, Optional.empty());
+            this(tables, reads, sourceOffset, load, Deletions.NONE);
         }
 
         public Conditions(long[] tables, KeysRead reads) {
             this(tables, reads, Optional.empty(), Optional.empty());
-        }
-
-        /** Whether it only overwrites rows and depends on none, as a {@code COPY} does, and so would commit at any later point too. */
-        public boolean isBlind() {
-            return reads.tables().isEmpty()
-                    && sourceOffset.isEmpty()
-                    && deletions
-                            .filter(all -> all.keys().bounds().isEmpty()
-                                    && all.counted().tables().isEmpty())
-                            .isPresent();
         }
     }
 
@@ -70,7 +58,7 @@ public record WritePart(
     }
 
     public Optional<Deletions> deletions() {
-        return commitIf.flatMap(Conditions::deletions);
+        return commitIf.map(Conditions::deletions);
     }
 
     public int size() {

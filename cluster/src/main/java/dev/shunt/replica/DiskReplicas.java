@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -36,7 +35,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +42,6 @@ import org.slf4j.LoggerFactory;
 public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
-    private static final Duration VERIFY_INTERVAL = Duration.ofMillis(250);
-    private static final Duration LAST_COPY_GRACE = Duration.ofSeconds(10);
-    private static final int LEVEL_THAT_SALVAGES = 2;
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
 
     private final Path folder;
@@ -59,8 +54,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final Saves saves;
     private final Repairs repairs;
     private final Salvage salvage;
-    private final UnverifiedReplicas unverified;
-    private volatile CheckpointId recorded = CheckpointId.ORIGIN;
     private boolean closed;
 
     /**
@@ -79,7 +72,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 var rocks = new RocksEnvironment(Files.createDirectory(library.path()), nativeBudgetBytes, threads);
                 resources = new Resources(rocks, new ShardMemory(heapBudgetBytes), scratch, executor);
             }
-            unverified = new UnverifiedReplicas(transport, resources, this::replica);
             recover();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
@@ -92,49 +84,20 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     private void recover() throws IOException {
         List<CompletableFuture<Void>> recoveries = new ArrayList<>();
-        shardFoldersIn(folder)
-                .keySet()
-                .forEach(shard -> recoveries.add(replica(shard).recover()));
-        shardFoldersIn(folder.resolve(UnverifiedReplicas.FOLDER))
-                .forEach((shard, path) -> recoveries.add(unverified.recover(shard, path)));
+        for (Path path : Disk.list(folder)) {
+            Matcher name = SHARD_FOLDER.matcher(path.getFileName().toString());
+            if (name.matches()) {
+                recoveries.add(
+                        replica(new ShardId(Integer.parseInt(name.group(1)))).recover());
+            }
+        }
+
         try {
             allOf(recoveries).join();
         } catch (RuntimeException e) {
             close();
             throw e;
         }
-    }
-
-    static Map<ShardId, Path> shardFoldersIn(Path folder) throws IOException {
-        var found = new TreeMap<ShardId, Path>();
-        for (Path path : Files.isDirectory(folder) ? Disk.list(folder) : List.<Path>of()) {
-            Matcher name = SHARD_FOLDER.matcher(path.getFileName().toString());
-            if (name.matches()) {
-                found.put(new ShardId(Integer.parseInt(name.group(1))), path);
-            }
-        }
-        return found;
-    }
-
-    /** Makes all replicas in a folder that is not open {@linkplain UnverifiedReplicas unverified}. */
-    public static void distrust(Path folder) throws IOException {
-        UnverifiedReplicas.setAside(folder.toAbsolutePath().normalize());
-    }
-
-    /** Until no replica is unverified. */
-    public void startVerifying(Supplier<ClusterShape> shape) {
-        var _ = resources.submit(() -> {
-            while (!unverified.present().isEmpty()) {
-                verify(shape.get().nodes(), LAST_COPY_GRACE);
-                Thread.sleep(VERIFY_INTERVAL);
-            }
-            return null;
-        });
-    }
-
-    /** Blocks. */
-    void verify(List<NodeId> nodes, Duration grace) throws InterruptedException {
-        unverified.review(recorded, nodes, grace);
     }
 
     /** Until it is closed. */
@@ -145,9 +108,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             while (true) {
                 Thread.sleep(RETRY_INTERVAL);
                 scrubber.retry();
-                if (shape.get().featureLevel() >= LEVEL_THAT_SALVAGES) {
-                    salvage(shape.get().nodes());
-                }
+                salvage(shape.get().nodes());
             }
         });
     }
@@ -177,7 +138,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> install(CheckpointId recorded) {
-        this.recorded = recorded;
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         for (Replica replica : replicas.values()) {
             tasks.add(replica.install(recorded));
@@ -217,7 +177,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public Set<ShardId> present() {
-        Set<ShardId> present = new TreeSet<>(unverified.present());
+        Set<ShardId> present = new TreeSet<>();
         replicas.forEach((shard, replica) -> {
             if (replica.isPresent()) {
                 present.add(shard);
@@ -227,13 +187,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public Set<ShardId> unverified(CheckpointId checkpoint, NodeId coordinator) {
-        return unverified.toldTo(coordinator, checkpoint);
-    }
-
-    @Override
     public CompletableFuture<Void> discard(ShardId shard) {
-        return CompletableFuture.allOf(replica(shard).discard(), unverified.discard(shard));
+        return replica(shard).discard();
     }
 
     @Override
@@ -266,9 +221,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             closed = true;
         }
         try {
-            allOf(Stream.concat(replicas.values().stream().map(Replica::close), unverified.close().stream())
-                            .toList())
-                    .join();
+            allOf(replicas.values().stream().map(Replica::close).toList()).join();
         } finally {
             executor.shutdownNow();
             executor.close();

@@ -17,7 +17,6 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.Since;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +43,6 @@ import org.slf4j.LoggerFactory;
 final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
-    @Since(2)
     private static final Endpoint<ShardId, Offer> REMAINS =
             new Endpoint<>("replica.remains", ShardId.class, Offer.class);
 

@@ -60,14 +60,6 @@ public interface ShardReplicas {
     /** The shards with anything on this disk. */
     Set<ShardId> present();
 
-    /**
-     * The shards with a replica that holds the checkpoint, but is not used because it may be another cluster's. There are none
-     * for a coordinator that is not known to run this release.
-     */
-    default Set<ShardId> unverified(CheckpointId checkpoint, NodeId coordinator) {
-        return Set.of();
-    }
-
     CompletableFuture<Void> discard(ShardId shard);
 
     Pressure pressure();

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The answering end of a connection that a peer opened. The peer sends a {@link Hello}, and is told this node's {@link
- * Greeting}. Unless that is another cluster's, it sends its own. An earlier release does not, and so counts as unnamed.
+ * Founding}. Unless that is another cluster's, it sends its own.
  */
 final class Caller implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
@@ -33,7 +33,7 @@ final class Caller implements Connection.Listener {
     private final Services services;
     private final Consumer<NodeId> onArrival;
     private Optional<NodeId> peer = Optional.empty();
-    private Greeting theirs = Greeting.UNNAMED;
+    private Optional<Founding> theirs = Optional.empty();
 
     Caller(UUID cluster, FoundingSource founding, NodeId self, Services services, Consumer<NodeId> onArrival) {
         this.cluster = cluster;
@@ -55,11 +55,13 @@ final class Caller implements Connection.Listener {
         if (peer.isEmpty()) {
             greet(connection, message);
         } else if (message.kind() == Message.Kind.HELLO) {
-            theirs = Greeting.read(message);
-            founding.heard(peer.get(), theirs.founding());
-            announceIfAdmitted();
-        } else if (!Greeting.of(founding).admits(theirs)) {
-            founding.heard(peer.get(), theirs.founding());
+            theirs = Optional.of(message.founding());
+            founding.heard(peer.get(), theirs.get());
+            if (isAdmitted()) {
+                onArrival.accept(peer.get());
+            }
+        } else if (!isAdmitted()) {
+            theirs.ifPresent(its -> founding.heard(peer.get(), its));
             // Also when this node has learned its founding since the greeting. The peer will dial again.
             connection.close();
         } else if (message.kind() == Message.Kind.ONE_WAY) {
@@ -97,15 +99,12 @@ final class Caller implements Connection.Listener {
             refuse(connection, "it is " + self);
         } else {
             peer = Optional.of(hello.from());
-            announceIfAdmitted();
-            connection.write(Greeting.of(founding).toMessage());
+            connection.write(Message.greeting(founding.own()));
         }
     }
 
-    private void announceIfAdmitted() {
-        if (Greeting.of(founding).admits(theirs)) {
-            onArrival.accept(peer.orElseThrow());
-        }
+    private boolean isAdmitted() {
+        return theirs.filter(founding.own()::admits).isPresent();
     }
 
     private static void refuse(Connection connection, String reason) {

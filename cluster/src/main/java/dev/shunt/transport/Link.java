@@ -54,7 +54,7 @@ final class Link implements Connection.Listener {
     private State state = State.IDLE;
     private Channel channel;
     private Connection connection;
-    private Greeting theirs = Greeting.UNKNOWN;
+    private Founding theirs = Founding.UNKNOWN;
     private int ticksUnheard;
     private int ticksDialing;
     private int ticksOfHope;
@@ -133,7 +133,7 @@ final class Link implements Connection.Listener {
     }
 
     private void enqueue(Message message, CompletableFuture<Void> written) {
-        if (state == State.OPEN && !Greeting.of(founding).admits(theirs)) {
+        if (state == State.OPEN && !founding.own().admits(theirs)) {
             // Both were empty when they met, and this node has since learned its founding.
             hangUp();
         }
@@ -223,7 +223,7 @@ final class Link implements Connection.Listener {
     @Override
     public void received(Connection from, Message message) {
         switch (message.kind()) {
-            case HELLO -> greeted(Greeting.read(message));
+            case HELLO -> greeted(message.founding());
             case REFUSAL -> refused(new String(message.body(), UTF_8));
             case REPLY, FAILURE -> {
                 CompletableFuture<Message> reply = awaitingReply.remove(message.call());
@@ -251,29 +251,24 @@ final class Link implements Connection.Listener {
         }
     }
 
-    private void greeted(Greeting answer) {
+    private void greeted(Founding answer) {
         theirs = answer;
-        founding.heard(peer.id(), answer.founding());
-        Greeting own = Greeting.of(founding);
+        founding.heard(peer.id(), answer);
+        Founding own = founding.own();
         if (own.admits(answer)) {
-            connection.write(own.toMessage());
+            connection.write(Message.greeting(own));
             open();
-        } else if (isOfAUsedFolder(own.founding()) && isOfAUsedFolder(answer.founding())) {
-            refused(
-                    "the cluster was founded again or has been named since, and one of the two has a folder from before that."
-                            + " Start that node with an empty folder");
+        } else if (own instanceof Founding.Known && answer instanceof Founding.Known) {
+            refused("the cluster was founded again , and one of the two has a folder from before that."
+                    + " Start that node with an empty folder");
         } else {
             // One of the two is still finding out. Calls wait, as they do for a peer that is starting.
             // The peer is told all the same, as the nodes that it knows of may all have been replaced.
             Connection told = connection;
             var written = new CompletableFuture<Void>();
-            told.write(own.toMessage(), written);
+            told.write(Message.greeting(own), written);
             var _ = written.whenCompleteAsync((_, _) -> hangUp(told), loop);
         }
-    }
-
-    private static boolean isOfAUsedFolder(Founding founding) {
-        return founding instanceof Founding.Known || founding instanceof Founding.Provisional;
     }
 
     private void open() {

@@ -1,12 +1,14 @@
 package dev.shunt.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunt.codec.Codec;
 
 /**
  * What crosses a connection.
  *
  * @param lane the endpoint's number; messages of one lane keep their order
- * @param call pairs a reply with its request; a {@link Greeting} has its own use for it
+ * @param call pairs a reply with its request
  */
 record Message(Kind kind, int lane, long call, byte[] body) {
     static final int MAX_BODY_BYTES = 65 << 20;
@@ -60,5 +62,15 @@ record Message(Kind kind, int lane, long call, byte[] body) {
 
     Message answer(Kind answerKind, byte[] answerBody) {
         return new Message(answerKind, lane, call, answerBody);
+    }
+
+    /** What a node tells each peer of the cluster that it belongs to. */
+    static Message greeting(Founding founding) {
+        return control(Kind.HELLO, founding.text().getBytes(UTF_8));
+    }
+
+    /** That of a {@link #greeting}. */
+    Founding founding() {
+        return Founding.parse(new String(body, UTF_8));
     }
 }

@@ -54,9 +54,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final AtomicLong calls = new AtomicLong();
     private boolean started;
 
-    /** In the clear, and open to anyone who can reach it. {@code peers} includes this node. */
+    /** In the clear, and open to anyone who can reach it and knows the id. {@code peers} includes this node. */
     public NettyTransport(NodeId self, List<Peer> peers, String bindAddress, UUID clusterId) {
-        this(self, peers, bindAddress, clusterId, FoundingSource.UNNAMED, Optional.empty());
+        this(
+                self,
+                peers,
+                bindAddress,
+                clusterId,
+                () -> new Founding.Known(new TreeSet<>(List.of(clusterId.toString()))),
+                Optional.empty());
     }
 
     /** With credentials, it talks only to nodes that have theirs from the same authority, and only over TLS. */

@@ -33,7 +33,7 @@ final class Services {
     CompletableFuture<Message> answer(NodeId from, Message request) {
         Service<?, ?> service = byLane.get(request.lane());
         CompletableFuture<byte[]> reply = service == null
-                ? CompletableFuture.failedFuture(new TransportException(self + TransportException.NOT_SERVED))
+                ? CompletableFuture.failedFuture(new TransportException(self + " does not serve that request yet"))
                 : service.run(from, request);
         return reply.handle((body, error) -> error == null
                 ? request.answer(Message.Kind.REPLY, body)

@@ -1,16 +1,24 @@
 package dev.shunt.transport;
 
+import dev.shunt.storage.DiskShortage;
+import java.util.Optional;
+
 /** A call got no reply, or its handler failed with something other than a {@code SqlException}. */
-public final class TransportException extends RuntimeException {
-    /** Earlier releases use the same words. */
-    static final String NOT_SERVED = " does not serve that request yet";
+public final class TransportException extends RuntimeException implements DiskShortage.Carrier {
+    private final transient Optional<DiskShortage> diskShortage;
 
     public TransportException(String message) {
-        super(message, null, false, false);
+        this(message, Optional.empty());
     }
 
-    /** Whether a call failed because its node, though up, has no such endpoint. */
-    public static boolean isNotServed(Throwable failure) {
-        return Failure.of(failure).message().endsWith(NOT_SERVED);
+    public TransportException(String message, Optional<DiskShortage> diskShortage) {
+        super(message, null, false, false);
+        this.diskShortage = diskShortage;
+    }
+
+    /** That of the handler's node. */
+    @Override
+    public Optional<DiskShortage> diskShortage() {
+        return diskShortage;
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.loop.Futures;
@@ -12,7 +13,6 @@ import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,14 +28,10 @@ final class EpochFailures {
     static CompletableFuture<ToWorker.EpochReport> report(EpochId epoch, Throwable failure) {
         return switch (Futures.cause(failure)) {
             case StoreFailure overrun
-            when overrun.isDueToWrites() ->
-                CompletableFuture.completedFuture(
-                        ToWorker.EpochReport.of(EpochFailure.dueToWrites(overrun.stores(), overrun.whyIndivisible())));
-            case StoreFailure overrun
-            when overrun.getCause() == null ->
-                CompletableFuture.completedFuture(ToWorker.EpochReport.of(overrun.whyIndivisible()
-                        .map(why -> EpochFailure.indivisible(overrun.stores(), why))
-                        .orElseGet(() -> new EpochFailure(overrun.stores(), Optional.empty()))));
+            when overrun.isDueToWrites() || overrun.getCause() == null ->
+                CompletableFuture.completedFuture(ToWorker.EpochReport.of(
+                        new EpochFailure.Overrun(overrun.stores(), overrun.whyIndivisible(), overrun.isDueToWrites())));
+
             case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
             case SqlException _,
                     StorageException _,
@@ -56,6 +52,7 @@ final class EpochFailures {
                 bug);
         String error = bug.toString();
         String brief = error.substring(0, Math.min(error.length(), MOST_ERROR_CHARACTERS));
-        return CompletableFuture.completedFuture(ToWorker.EpochReport.of(new EpochFailure(stores, Optional.of(brief))));
+        return CompletableFuture.completedFuture(
+                ToWorker.EpochReport.of(new EpochFailure.Thrown(stores, SetAside.Cause.of(bug), brief)));
     }
 }

@@ -3,14 +3,12 @@ package dev.shunt.worker;
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
-import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
@@ -45,7 +43,6 @@ import java.util.stream.IntStream;
 /** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
 final class GenerationRun {
     private final ToWorker.StartGeneration start;
-    private final boolean semanticsCompared;
     private final Worker.Threads threads;
     private final Transport transport;
     private final ShardReplicas replicas;
@@ -72,14 +69,12 @@ final class GenerationRun {
 
     GenerationRun(
             ToWorker.StartGeneration start,
-            boolean semanticsCompared,
             Worker.Threads threads,
             Transport transport,
             ShardReplicas replicas,
             LoadFiles loadFiles,
             EpochStates epochs) {
         this.start = start;
-        this.semanticsCompared = semanticsCompared;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
@@ -268,23 +263,10 @@ final class GenerationRun {
     private CompletableFuture<EpochOutcome> compute(ToWorker.RunEpoch order, Input input) {
         checkNotEnded();
         input.dataflow.ifPresent(next -> {
-            refuseDisputedStores(next);
             dataflow = next;
             stores = next.storesById();
         });
         return engine.run(order.epoch().number(), dataflow, input.changes, order.builds(), order.limit());
-    }
-
-    /** A coordinator of a release that does not compare semantics sets aside the stores that an epoch blames. */
-    private void refuseDisputedStores(Dataflow next) {
-        List<StoreId> disputed =
-                semanticsCompared ? List.of() : Semantics.ofThisProcess().disputedWith(Semantics.UNRECORDED, next);
-        if (!disputed.isEmpty()) {
-            throw new StoreFailure(
-                    disputed,
-                    new IllegalStateException(
-                            "a newer release computes it differently, and builds it again once all nodes run that"));
-        }
     }
 
     private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {

@@ -52,9 +52,8 @@ public final class Worker {
     private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
-    private final Semantics semantics = Semantics.ofThisProcess().withoutPlanner();
+    private final Semantics semantics = Semantics.ofThisProcess();
     private long term;
-    private long termThatCompares = -1;
     private long newestGeneration;
     private Optional<EpochId> latest = Optional.empty();
     private int staleOrders;
@@ -90,7 +89,6 @@ public final class Worker {
                 ToWorker.SEMANTICS,
                 (_, fence) -> loop.submit(() -> {
                     check(fence);
-                    termThatCompares = fence.term();
                     return CompletableFuture.completedFuture(semantics);
                 }));
         transport.serve(ToWorker.START, (_, order) -> loop.submit(() -> startGeneration(order)));
@@ -164,10 +162,8 @@ public final class Worker {
                 readers.openLoads(),
                 speed.read(probe.slowIn()),
                 slowIn,
-                Optional.of(trail.deaths()).filter(deaths -> !deaths.isEmpty()),
-                Optional.of(trail.interruptedIn()).filter(stores -> !stores.isEmpty()),
-                Optional.<SortedSet<ShardId>>of(new TreeSet<>(replicas.unverified(upkeep.recorded(), coordinator)))
-                        .filter(shards -> !shards.isEmpty()));
+                trail.deaths(),
+                trail.interruptedIn());
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;
@@ -182,7 +178,7 @@ public final class Worker {
         links.watch(order.leaders(), threads.loop().now());
         endRun();
         upkeep.learn(order.checkpoint());
-        var next = new GenerationRun(order, termThatCompares == term, threads, transport, replicas, loadFiles, epochs);
+        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs);
         run = Optional.of(next);
         return next.begin(earlierRunsEnded);
     }

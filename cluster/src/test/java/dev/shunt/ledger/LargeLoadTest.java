@@ -9,7 +9,6 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
-import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
@@ -33,93 +32,90 @@ class LargeLoadTest {
     private static final StoreId TABLE = new StoreId(1);
     private static final StoreId OTHER = new StoreId(2);
 
+    private static final WriteResult BEHIND = new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
+
     private final Ledger ledger = LedgerTest.newLedger();
     private CommitPoint computed = CommitPoint.START;
     private long sequence;
 
     @Test
-    void onlyChangesWithinItsBoundsWaitBehindIt() {
+    void changesOutsideItsBoundsGoAheadAndTheOthersAreNotTakenUntilItsEnd() {
         write(KeysRead.NONE, delete(TABLE, 15));
         commitLoad(open(1), 3, delete(TABLE, 10), delete(TABLE, 20));
-        apply(new Step.AdvanceLoad(1));
-        write(KeysRead.NONE, delete(TABLE, 15), delete(TABLE, 21), delete(OTHER, 15));
+        apply(new Step.AdvanceLoad(100));
+
+        assertThat(write(KeysRead.NONE, delete(TABLE, 15), delete(TABLE, 21))).isEqualTo(BEHIND);
+        write(KeysRead.NONE, delete(TABLE, 21), delete(OTHER, 15));
+
         assertThat(nextEpoch()).containsExactly("1:15", "readable");
         assertThat(nextEpoch()).containsExactly("file 1/0", "1:21", "2:15", "interim");
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
+        write(KeysRead.NONE, delete(TABLE, 15));
         assertThat(nextEpoch()).containsExactly("file 1/1", "file 1/2", "1:15", "readable");
     }
 
     @Test
-    void aLoadThatCanNeitherGoAheadNorWaitWholeIsNotTakenYet() {
+    void anotherLoadGoesAheadOnlyIfItIsSmallAndOfOtherKeys() {
         commitLoad(open(1), 3, delete(TABLE, 10), delete(TABLE, 20));
-        var behind = new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
-        assertThat(commitLoad(open(2), 1, delete(TABLE, 15), delete(OTHER, 1))).isEqualTo(behind);
+
+        assertThat(commitLoad(open(2), 1, delete(TABLE, 15), delete(OTHER, 1))).isEqualTo(BEHIND);
         assertThat(commitLoad(open(3), 2, delete(OTHER, 1)))
                 .as("a second large one")
-                .isEqualTo(behind);
-        commitLoad(open(4), 1, delete(TABLE, 15), delete(TABLE, 30));
-        write(KeysRead.NONE, delete(TABLE, 30));
+                .isEqualTo(BEHIND);
+        commitLoad(open(4), 1, delete(TABLE, 21), delete(TABLE, 30));
+
         assertThat(ledger.keptFiles().keeps(new LoadFile.Name(4, 0))).isTrue();
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
-        assertThat(nextEpoch()).containsExactly("file 1/0", "file 1/1", "file 1/2", "file 4/0", "1:30", "readable");
+        assertThat(nextEpoch()).containsExactly("file 4/0", "file 1/0", "file 1/1", "file 1/2", "readable");
     }
 
     @Test
-    void aLoadThatHasReservedItsPlaceGoesBeforeWhatWasCommittedMeanwhile() {
+    void aLoadThatHasReservedItsPlaceGoesBeforeAllLaterChangesOfItsKeys() {
         reserve(open(1), delete(TABLE, 10), delete(TABLE, 20));
-        write(KeysRead.NONE, delete(TABLE, 15));
-        var earlier = new KeysRead.Builder();
-        earlier.add(new Write.KeyRead(TABLE, new byte[] {12}, CommitPoint.START));
-        assertThat(write(earlier.build(), delete(TABLE, 12)))
-                .isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        assertThat(write(KeysRead.NONE, delete(TABLE, 15))).isEqualTo(BEHIND);
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
         assertThat(nextEpoch()).containsExactly("interim");
 
         commitLoad(1, 1, delete(TABLE, 15));
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
+        write(KeysRead.NONE, delete(TABLE, 15));
+
         assertThat(nextEpoch()).containsExactly("file 1/0", "1:15", "readable");
+        var earlier = new KeysRead.Builder();
+        earlier.add(new Write.KeyRead(TABLE, new byte[] {12}, CommitPoint.START));
+        assertThat(write(earlier.build(), delete(TABLE, 12)))
+                .isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void whatWaitedGoesOnWithoutALoadThatIsAbandonedOrPassesItsBounds(boolean abandoned) {
+    void writersOfItsKeysGoOnWithoutALoadThatIsAbandonedOrPassesItsBounds(boolean abandoned) {
         reserve(open(1), delete(TABLE, 10), delete(TABLE, 20));
-        write(KeysRead.NONE, delete(TABLE, 15));
         if (abandoned) {
             apply(new Step.AbandonLoad(1));
         }
         assertThat(commitLoad(1, 1, delete(TABLE, 21)))
                 .isEqualTo(new WriteResult.Decided(abandoned ? new Outcome.LoadLost() : new Outcome.Conflict()));
+        write(KeysRead.NONE, delete(TABLE, 15));
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
         assertThat(nextEpoch()).containsExactly("1:15", "readable");
     }
 
     @Test
-    void whatIsPendingForAKeyIsInTheOrderInWhichItWillBeComputed() {
-        commitLoad(open(1), 2, delete(TABLE, 10), delete(TABLE, 20));
-        apply(new Step.AdvanceLoad(1));
-        write(KeysRead.NONE, delete(TABLE, 15), delete(TABLE, 21));
-        assertThat(pendingFor(15)).containsExactly("file 1/0", "1:21", "file 1/1", "1:15");
-        assertThat(pendingFor(21)).containsExactly("file 1/0", "1:21");
-        nextEpoch();
-        assertThat(pendingFor(15)).containsExactly("file 1/1", "1:15");
-    }
-
-    @Test
     void aSliceIsDividedWithoutLosingARowOrItsOrder() {
         commitLoad(open(1), 2, delete(TABLE, 10), delete(TABLE, 20));
-        write(KeysRead.NONE, delete(TABLE, 15));
         ChangeBlock contents = block(
                 IntStream.range(0, 100).mapToObj(key -> delete(TABLE, key)).toArray(RowChange[]::new));
 
-        apply(new Step.AdvanceLoad(30, Optional.of(true)));
+        apply(new Step.AdvanceLoad(30));
         assertThat(ledger.unpublishedLargeLoadRows()).isEqualTo(30);
-        assertThat(ledger.queuedRows()).isEqualTo(171);
+        assertThat(ledger.queuedRows()).isEqualTo(170);
         assertThat(ledger.files()).hasSize(2);
         while (ledger.canAdvanceLoad()) {
-            apply(new Step.AdvanceLoad(30, Optional.of(true)));
+            apply(new Step.AdvanceLoad(30));
         }
 
+        write(KeysRead.NONE, delete(TABLE, 15));
         var keys = new ArrayList<Integer>();
         for (Portion portion : ledger.workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
                 .orElseThrow()
@@ -133,11 +129,6 @@ class LargeLoadTest {
                 .isEqualTo(IntStream.rangeClosed(0, 200)
                         .mapToObj(i -> i < 200 ? i % 100 : -15)
                         .toList());
-    }
-
-    private List<String> pendingFor(int key) {
-        KeyBounds bounds = KeysWritten.of(block(delete(TABLE, key))).bounds().getFirst();
-        return describe(ledger.portionsAfter(computed, bounds).orElseThrow());
     }
 
     /** Its changes and files in order, and what kind of point it ends at. */

@@ -32,9 +32,7 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.storage.CheckpointId;
-import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Peer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -65,20 +63,7 @@ class LedgerTest {
     }
 
     @Test
-    void aMigrationThatWasLoggedWithoutATokenOrAnAuthorCanBeApplied() throws IOException {
-        Step.BeginMigration step =
-                plan(ORDERS, new Submission(null, "", null, Optional.empty(), Optional.empty(), false, false, 0));
-        assertThat(apply(TERM, step).applied()).isTrue();
-        restart();
-
-        Submission logged =
-                ledger.state().journal().running().getFirst().migration().submission();
-        assertThat(List.of(logged.token(), logged.author())).containsOnly("");
-    }
-
-    @Test
     void aViewThatIsSetAsideKeepsAnImageOfTheClock() {
-        apply(TERM, new Step.Reshape(new ClusterShape(List.of(), 1).atFeatureLevel(2)));
         startGeneration();
         migrate(ORDERS + TOTALS + "CREATE VIEW seen AS SELECT amount, now() FROM totals;", 1);
         var relations = ledger.state().journal().live().catalog().relations();
@@ -96,49 +81,6 @@ class LedgerTest {
                         .keySet())
                 .containsExactlyInAnyOrderElementsOf(
                         relations.get(ClockTables.LATEST).stores().distinct().toList());
-    }
-
-    @Test
-    void noLedgerTakesTicksBeforeTheSwapAtTheFirstFeatureLevelAsThoseOfItsReleaseDoNot() {
-        apply(TERM, new Step.Reshape(new ClusterShape(List.of(), 1).atFeatureLevel(1)));
-        startGeneration();
-
-        begin(ORDERS + TOTALS + "CREATE VIEW seen AS SELECT amount, now() FROM totals;");
-
-        assertThat(ledger.state().catalogOfTheClock().tables().keySet()).doesNotContain(ClockTables.TICKS);
-    }
-
-    @Test
-    void aNoteOfSemanticsHoldsUntilAnotherReleaseHasPublishedOrSavedAnything() throws IOException {
-        startGeneration();
-        publishWith(SemanticsNote.addedTo(List.of(), 1));
-        recordCheckpoint();
-        startGeneration();
-        restart();
-        assertThat(SemanticsNote.holdsIn(ledger.state())).isTrue();
-
-        recordCheckpoint();
-        assertThat(SemanticsNote.holdsIn(ledger.state())).isFalse();
-
-        publishWith(SemanticsNote.addedTo(List.of(), 1));
-        assertThat(SemanticsNote.holdsIn(ledger.state())).isTrue();
-        startGeneration();
-        publishWith(List.of());
-        assertThat(SemanticsNote.holdsIn(ledger.state())).isFalse();
-    }
-
-    private void publishWith(List<SetAside> groups) {
-        var epoch = new EpochId(ledger.state().generation().number(), 1);
-        var publication =
-                new Publication(epoch, CommitPoint.START, 0, List.of(), Optional.empty(), List.of(), List.of(), groups);
-        apply(TERM, new Step.Publish(publication, 0));
-    }
-
-    private void recordCheckpoint() {
-        apply(
-                TERM,
-                new Step.RecordCheckpoint(
-                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), List.of(), 0));
     }
 
     @Test
@@ -292,8 +234,6 @@ class LedgerTest {
     void aRebuildThatALargeLoadHasOvertakenDoesNotBegin() {
         startGeneration();
         migrate(ORDERS + TOTALS, 1);
-        var founded = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
-        apply(TERM, new Step.Reshape(founded.atFeatureLevel(2)));
         Step rebuild = plan(ORDERS + TOTALS.replace("amount", "id % 2"));
         apply(TERM, new Step.OpenLoad(1));
         apply(TERM, new Step.ReserveLoad(1, List.of(KeyBounds.ofWholeTable(TABLE))));
@@ -468,7 +408,7 @@ class LedgerTest {
                         RESERVED_BYTES,
                         Optional.empty(),
                         0,
-                        Optional.empty()),
+                        new PlanOptions(false, false, false, Optional.empty())),
                 journal.firstFreeNumber());
     }
 

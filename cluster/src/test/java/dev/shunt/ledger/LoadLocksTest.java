@@ -83,7 +83,7 @@ class LoadLocksTest {
     @Test
     void aReservationLocksAllWithinItsBoundsUntilItIsAbandoned() {
         apply(new Step.OpenLoad(LOAD));
-        apply(new Step.ReserveLoad(LOAD, KeysWritten.of(block(10, 20)).bounds(), Optional.of(true)));
+        apply(new Step.ReserveLoad(LOAD, KeysWritten.of(block(10, 20)).bounds()));
         WritePart between = part(KeysRead.NONE, 15);
 
         assertThat(send(between)).isEqualTo(BEHIND);
@@ -131,7 +131,7 @@ class LoadLocksTest {
     }
 
     private WriteResult send(WritePart part, Step.Cleared... cleared) {
-        return apply(new Step.AcceptWrites(List.of(part), 200, Optional.of(List.of(cleared))))
+        return apply(new Step.AcceptWrites(List.of(part), 200, List.of(cleared)))
                 .writes()
                 .getFirst();
     }

@@ -126,11 +126,7 @@ class LoadsTest {
 
     private static WritePart.Conditions deleting(KeysWritten keys, KeysRead counted, Optional<LoadManifest> load) {
         return new WritePart.Conditions(
-                new long[0],
-                KeysRead.NONE,
-                Optional.empty(),
-                load,
-                Optional.of(new Deletions(keys, counted, Optional.empty())));
+                new long[0], KeysRead.NONE, Optional.empty(), load, new Deletions(keys, counted, Optional.empty()));
     }
 
     private static KeysWritten keys(boolean withHashes, int... keys) {

@@ -16,7 +16,6 @@ final class Ledger implements LogApplier {
     private int entriesApplied;
     private volatile boolean leads;
     private volatile long term;
-    private volatile boolean allowsSnapshot = true;
 
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -33,15 +32,6 @@ final class Ledger implements LogApplier {
     /** Without those that came in a snapshot. */
     synchronized int entriesApplied() {
         return entriesApplied;
-    }
-
-    void allowSnapshots(boolean allowed) {
-        allowsSnapshot = allowed;
-    }
-
-    @Override
-    public boolean allowsSnapshot() {
-        return allowsSnapshot;
     }
 
     boolean leads() {

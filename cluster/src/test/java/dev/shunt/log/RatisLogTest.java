@@ -39,21 +39,6 @@ class RatisLogTest {
         }
     }
 
-    @Test
-    void aSnapshotWaitsUntilTheApplierAllowsIt() throws IOException {
-        try (var rig = new LogRig(folder, 1, 1)) {
-            rig.ledger(0).allowSnapshots(false);
-            rig.writePastSnapshots();
-            assertThat(Disks.files(folder, "snapshot-.*")).isEmpty();
-
-            rig.ledger(0).allowSnapshots(true);
-            rig.writeLittle();
-            rig.stop(0);
-
-            assertThat(Disks.files(folder, "snapshot-.*")).isNotEmpty();
-        }
-    }
-
     /** Entries are counted, as the time that they take depends on the machine. All of these were applied before the restart. */
     @Test
     @ExpectedToFail(

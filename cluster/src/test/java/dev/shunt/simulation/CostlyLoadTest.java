@@ -677,7 +677,7 @@ class CostlyLoadTest {
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
         costlyLoad(ALWAYS_LARGE_ROWS + 100);
         world.runFor(ofSeconds(3));
-        Map<StoreId, StoreId> twins = ledger().interim().orElseThrow().twins().orElseThrow();
+        Map<StoreId, StoreId> twins = ledger().interim().orElseThrow().twins();
         StoreId origin = basis.catalog()
                 .relations()
                 .get("by_customer")

@@ -27,18 +27,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** What becomes of a migration that meets a full disk, though it was expected to fit. */
 class FullDiskTest {
-    private static final String CANNOT_SAVE = "While appending to file: No space left on device";
+    private static final StorageException CANNOT_SAVE =
+            new StorageException("While appending to file: No space left on device");
+    private static final StorageException CANNOT_SPILL =
+            new StorageException("cannot spill", new DiskSpillFile.ReserveReachedException(), false);
+
+    static final List<StorageException> SHORTAGES = List.of(CANNOT_SPILL, CANNOT_SAVE);
 
     private final Rehearsal rehearsal = new Rehearsal(1, Setup.steady(), Definition.PLAIN);
     private final SimulatedCluster cluster = rehearsal.cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {DiskSpillFile.DISK_FULL, CANNOT_SAVE})
-    void oneThatFillsTheDiskAgainIsRolledBackAndSaysWhy(String error) {
+    @FieldSource("SHORTAGES")
+    void oneThatFillsTheDiskAgainIsRolledBackAndSaysWhy(StorageException error) {
         long generation = cluster.state().generation().number();
         failWhileItFills(error, Integer.MAX_VALUE);
         whenItBegins(() ->
@@ -54,7 +59,7 @@ class FullDiskTest {
 
     @Test
     void oneThatMeetsItOnceGoesOn() {
-        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1);
+        AtomicInteger left = failWhileItFills(CANNOT_SPILL, 1);
 
         assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
         assertThat(left).hasValue(0);
@@ -62,7 +67,7 @@ class FullDiskTest {
 
     @Test
     void soDoesOneThatMeetsItForAFewSeconds() {
-        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        AtomicInteger left = failWhileItFills(CANNOT_SPILL, 1000);
         whenItBegins(() -> rehearsal.world.after(ofSeconds(5), () -> left.set(0)));
 
         assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
@@ -97,7 +102,7 @@ class FullDiskTest {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(5));
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE, SetAside.Cause.TOO_LARGE);
-        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        AtomicInteger left = failWhileItFills(CANNOT_SPILL, 1000);
         long first = cluster.state().journal().lastMigration() + 1;
         LongStream.range(first, first + 20).forEach(cluster.audits.migrations()::cancelling);
         List<StoreId> stores = cluster.state()
@@ -173,7 +178,7 @@ class FullDiskTest {
     private AtomicInteger failARebuildBothWays() {
         cluster.traffic.stop();
         cluster.operator.allowRebuilds();
-        AtomicInteger left = failWhileItFills(DiskSpillFile.DISK_FULL, 1000);
+        AtomicInteger left = failWhileItFills(CANNOT_SPILL, 1000);
         cluster.audits.migrations().cancelling(cluster.state().journal().lastMigration() + 1);
         var _ = cluster.operator.begin(Change.REBUILD.target());
         rehearsal.world.runFor(ofSeconds(60));
@@ -240,7 +245,7 @@ class FullDiskTest {
     }
 
     /** Ends so many generations, and gives how many are left. */
-    private AtomicInteger failWhileItFills(String error, int times) {
+    private AtomicInteger failWhileItFills(StorageException error, int times) {
         var left = new AtomicInteger(times);
         rehearsal.world.watch(new Observer() {
             private long failedGeneration;
@@ -254,7 +259,7 @@ class FullDiskTest {
                         && left.get() > 0) {
                     failedGeneration = order.epoch().generation();
                     left.decrementAndGet();
-                    reply.completeExceptionally(new StorageException(error));
+                    reply.completeExceptionally(error);
                 }
             }
         });

@@ -190,7 +190,7 @@ class OneNodeSlowTest {
             @Override
             public void handling(NodeProcess process, Object request, CompletableFuture<?> reply) {
                 if (request instanceof ToWorker.Probe probe) {
-                    probe.relieved().ifPresent(relieved::addAll);
+                    relieved.addAll(probe.relieved());
                 }
             }
         });

@@ -29,7 +29,7 @@ record Outpacing(SimulatedCluster cluster, Predicate<ToWorker.RunEpoch> isHeavy)
                     .map(running -> List.copyOf(running.migration().footprint().addedStores()))
                     .filter(stores -> !stores.isEmpty())
                     .findFirst()
-                    .map(stores -> ToWorker.EpochReport.of(new EpochFailure(stores, Optional.empty())))
+                    .map(stores -> ToWorker.EpochReport.of(new EpochFailure.Overrun(stores, Optional.empty(), false)))
                     .ifPresent(((CompletableFuture<ToWorker.EpochReport>) reply)::complete);
         }
     }

@@ -68,11 +68,6 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 30), RandomRun::withOutpacedMigrations);
     }
 
-    @Test
-    void everyPromiseHoldsAtTheFirstFeatureLevel() {
-        storm(Math.ceilDiv(SEEDS, 5), RandomRun::atFirstFeatureLevel);
-    }
-
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

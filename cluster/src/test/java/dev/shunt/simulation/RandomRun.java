@@ -59,13 +59,6 @@ final class RandomRun {
         return world;
     }
 
-    /** As before an upgrade is finished. */
-    static World atFirstFeatureLevel(long seed) {
-        var world = new World(seed);
-        new RandomRun(world, Setup.draw(world).atFirstFeatureLevel(), seed % 2 == 0, seed % 3 == 0, seed % 5 < 2).run();
-        return world;
-    }
-
     /** Half the writes travel as files. */
     static World withLoads(long seed) {
         var world = new World(seed);
@@ -92,19 +85,14 @@ final class RandomRun {
 
     /** Most of the loads are blind, so that other writes of their keys go ahead of them. */
     static World withLongCopies(long seed) {
-        return withLongLoads(seed, seed % 5 == 0, isAtFirstLevel(seed) ? _ -> {} : Traffic::alsoCopy);
+        return withLongLoads(seed, seed % 5 == 0, Traffic::alsoCopy);
     }
 
     private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<Traffic> moreLoads) {
         var world = new World(seed);
         boolean heavy = seed % 4 == 1;
         Setup setup = withTinyLoads(world, Setup.draw(world));
-        var run = new RandomRun(
-                world,
-                isAtFirstLevel(seed) ? setup.atFirstFeatureLevel() : setup,
-                seed % 2 == 0,
-                seed % 3 == 0,
-                writesAreLoads);
+        var run = new RandomRun(world, setup, seed % 2 == 0, seed % 3 == 0, writesAreLoads);
         moreLoads.accept(run.cluster.traffic);
         run.team = seed % 4 == 0;
         Duration rowCost = ofMillis(world.between(100, 700));
@@ -119,11 +107,6 @@ final class RandomRun {
             run.run();
         }
         return world;
-    }
-
-    /** There a commit cannot say that it deletes nothing. */
-    private static boolean isAtFirstLevel(long seed) {
-        return seed % 8 == 6;
     }
 
     private static Setup withTinyLoads(World world, Setup drawn) {

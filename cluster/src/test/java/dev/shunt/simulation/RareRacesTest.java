@@ -214,7 +214,7 @@ class RareRacesTest {
                 new TreeSet<>(),
                 Optional.empty(),
                 KeptFiles.ALL,
-                Optional.empty());
+                new TreeSet<>());
 
         cluster.crash(node);
         cluster.revive(node);

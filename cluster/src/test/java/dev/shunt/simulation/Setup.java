@@ -6,7 +6,6 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.time.Duration;
@@ -91,19 +90,11 @@ record Setup(
                 world.chance(0.05));
     }
 
-    /** At the newest feature level, as a real cluster is before its first migration. */
     private static ClusterShape shape(int nodes, int hosts, int shards) {
-        var founded = new ClusterShape(
+        return new ClusterShape(
                 IntStream.range(0, nodes)
                         .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "founder", 1 + node))
                         .toList(),
                 shards);
-        return new ClusterShape(founded.name(), shards, nodes, 0, Format.featureLevel(), founded.places());
-    }
-
-    /** As an earlier release founded it. */
-    Setup atFirstFeatureLevel() {
-        var founded = new ClusterShape(shape.peers(), shape.shardCount());
-        return new Setup(founded, limits, hardware, slowestTask, longestThought, orders, encoding);
     }
 }

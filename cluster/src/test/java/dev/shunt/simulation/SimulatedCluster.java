@@ -37,11 +37,9 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -60,9 +58,6 @@ final class SimulatedCluster implements Observer {
 
     /** A node's present process, which may be dead. */
     record Member(NodeProcess process, SimulatedThread coordinatorThread, SimulatedReplicas replicas, Client client) {}
-
-    /** The nodes that support the newest feature level, whatever the cluster was founded at. */
-    final Set<NodeId> upgraded = new HashSet<>();
 
     final World world;
     private final Map<NodeId, SimulatedTrail> trails = new HashMap<>();
@@ -194,12 +189,7 @@ final class SimulatedCluster implements Observer {
         var process = new NodeProcess(world, node, ++lastIncarnation);
         Transport transport = network.join(process, setup.encoding());
         transport.serve(ToWorker.SHAPE, (_, offered) -> CompletableFuture.completedFuture(offered));
-        transport.serve(
-                ToWorker.FEATURE_LEVEL,
-                (_, _) -> CompletableFuture.completedFuture(
-                        upgraded.contains(node)
-                                ? Format.featureLevel()
-                                : setup.shape().featureLevel()));
+        transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());

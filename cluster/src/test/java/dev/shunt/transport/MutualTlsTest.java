@@ -146,8 +146,8 @@ class MutualTlsTest {
     }
 
     private NettyTransport start(NodeId node, Credentials credentials) {
-        var transport =
-                new NettyTransport(node, peers, "127.0.0.1", CLUSTER, FoundingSource.UNNAMED, Optional.of(credentials));
+        var transport = new NettyTransport(
+                node, peers, "127.0.0.1", CLUSTER, () -> Founding.parse("known a"), Optional.of(credentials));
         started.add(transport);
         transport.serve(ECHO, (_, bytes) -> completedFuture(bytes));
         transport.start();

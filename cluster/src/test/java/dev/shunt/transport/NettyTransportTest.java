@@ -12,7 +12,6 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,47 +63,10 @@ class NettyTransportTest {
         NettyTransport b = start(B, earlier::get);
         eventually(() -> assertThatThrownBy(a.call(B, WHO, 0)::join).hasMessageContaining("founded again"));
         eventually(() -> assertThatThrownBy(b.call(A, WHO, 0)::join).hasMessageContaining("founded again"));
-        earlier.set(Founding.UNNAMED);
+        earlier.set(Founding.UNKNOWN);
         assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
         earlier.set(Founding.parse("known d e"));
         eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
-    }
-
-    @Test
-    void soDoNodesWithoutANameOnceTheirGraphsDiffer() {
-        var learned = new AtomicReference<Optional<String>>(Optional.empty());
-        NettyTransport a = start(A, unnamed(() -> Optional.of("one")));
-        NettyTransport b = start(B, unnamed(learned::get));
-        eventually(() -> assertThat(a.call(B, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
-        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
-        learned.set(Optional.of("another"));
-        assertThatThrownBy(a.call(B, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
-        assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
-        learned.set(Optional.of("one"));
-        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
-    }
-
-    /** It parses the whole body as a founding. */
-    @Test
-    void theGraphIsNotWhereAnEarlierReleaseLooks() {
-        Message greeting = Greeting.of(unnamed(() -> Optional.of("one"))).toMessage();
-
-        assertThat(Founding.parse(new String(greeting.body(), StandardCharsets.UTF_8)))
-                .isEqualTo(Founding.UNNAMED);
-    }
-
-    private static FoundingSource unnamed(Supplier<Optional<String>> graph) {
-        return new FoundingSource() {
-            @Override
-            public Founding own() {
-                return Founding.UNNAMED;
-            }
-
-            @Override
-            public Optional<String> graph() {
-                return graph.get();
-            }
-        };
     }
 
     @Test

@@ -61,6 +61,8 @@ public final class NodeFuzzer {
             .filter(type -> type != Void.class && type != byte[].class)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type, (first, _) -> first, TreeMap::new));
 
+    private static final Founding FOUNDING = Founding.parse("known a");
+
     private NodeFuzzer() {}
 
     public static void fuzzerTestOneInput(byte[] input) {
@@ -96,8 +98,7 @@ public final class NodeFuzzer {
     private static void receive(byte[] bytes) {
         var services = new Services(SELF);
         services.add(ECHO, (_, request) -> CompletableFuture.completedFuture(request));
-        var channel = new EmbeddedChannel(
-                new Connection(new Caller(CLUSTER, FoundingSource.UNNAMED, SELF, services, _ -> {})));
+        var channel = new EmbeddedChannel(new Connection(new Caller(CLUSTER, () -> FOUNDING, SELF, services, _ -> {})));
         try {
             channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         } finally {
@@ -109,6 +110,7 @@ public final class NodeFuzzer {
         var outbox = new SendQueue();
         Stream.of(
                         Message.control(Message.Kind.HELLO, new Hello(CLUSTER, new NodeId(1), SELF).toBytes()),
+                        Message.greeting(FOUNDING),
                         Message.PING,
                         new Message(Message.Kind.REQUEST, Message.laneOf(ECHO), 1, new byte[3]),
                         new Message(Message.Kind.ONE_WAY, 1, 2, new byte[3]))

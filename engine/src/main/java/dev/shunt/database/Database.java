@@ -2,7 +2,6 @@ package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -78,7 +77,6 @@ public interface Database {
         record Conflict() implements Outcome {}
 
         /** A row that it counted may have been deleted since. Nothing was committed, and it may be sent again, even a load. */
-        @Since(2)
         record Recount() implements Outcome {}
 
         /** A table was redefined since the rows were checked. Nothing was committed. */

@@ -10,9 +10,6 @@ import java.util.List;
 public interface RowLocks extends AutoCloseable {
     long number();
 
-    /** At feature level 1 they are not, and lock nothing. */
-    boolean areSupported();
-
     /** Waits for whoever holds one of these, but only for a few seconds. */
     void lock(StoreId table, List<byte[]> keys);
 

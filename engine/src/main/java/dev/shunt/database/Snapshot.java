@@ -32,7 +32,7 @@ public interface Snapshot extends AutoCloseable {
     /** The stores that are not kept fresh at this point, oldest first. */
     List<SetAside> setAside();
 
-    /** The first group of those that the table or view reads from, or is withheld by. It decides how a read is answered. */
+    /** The first group of those that the table or view reads from. It decides how a read is answered. */
     default Optional<SetAside> setAside(String name) {
         return SetAside.firstFor(name, catalog(), setAside());
     }

@@ -128,10 +128,8 @@ public record ClusterShape(
      */
     public boolean isDurable(Collection<NodeId> copies) {
         List<NodeId> members = nodes(MembershipState.MEMBER);
-        // The ledger judges loads by this, so all voters must change their minds at the same entry.
-        long fewestHostsToSpread = featureLevel == Format.FIRST_FEATURE_LEVEL ? 2 : 3;
         return copies.size() >= Math.min(2, members.size())
-                && (hostCount(members) < fewestHostsToSpread || hostCount(copies) >= 2);
+                && (hostCount(members) < REPLICAS || hostCount(copies) >= 2);
     }
 
     /** How many of {@code others} share a host with {@code node}. */

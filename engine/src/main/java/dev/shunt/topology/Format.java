@@ -21,8 +21,10 @@ public enum Format {
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
 
-    public static final int FIRST_FEATURE_LEVEL = 1;
-    private static final int FEATURE_LEVEL = 3;
+    /** That of the oldest release beside which this one can run. Levels 1 to 3 were of releases whose folders are converted. */
+    public static final int FIRST_FEATURE_LEVEL = 4;
+
+    private static final int FEATURE_LEVEL = 4;
 
     private final int version;
 
@@ -30,7 +32,7 @@ public enum Format {
         this.version = version;
     }
 
-    /** The newest that this release supports. It also supports all before. */
+    /** The newest that this release supports. It also supports all from the first on. */
     public static int featureLevel() {
         return FEATURE_LEVEL;
     }

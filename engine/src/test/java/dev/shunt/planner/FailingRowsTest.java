@@ -771,7 +771,8 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
                     catchThrowable(() -> rig.mirror("INSERT INTO customers VALUES (3, repeat('x', 9000000))"))
                             .getCause();
             String reason = "of an internal error: " + failure.getCause();
-            var group = new SetAside(failure.stores(), SetAside.Cause.INTERNAL_ERROR, reason, 0, Optional.empty());
+            var group =
+                    new SetAside(failure.stores(), SetAside.Cause.of(failure.getCause()), reason, 0, Optional.empty());
 
             assertThat(group.errorFor("v").state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
         }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Semantics;
-import dev.shunt.value.Zone;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,23 +35,9 @@ class SemanticChangesTest {
     }
 
     @Test
-    void aReleaseThatRecordedNothingLeavesOnlyWhatUsesNoZoneAndNothingMended() {
-        assertThat(disputedWith(Semantics.UNRECORDED))
-                .containsExactly("almaty", "any_zone", "matched", "paris", "parsed", "squared");
-    }
-
-    @Test
-    void anotherPlannerComputesNothingDifferently() {
-        assertThat(OWN.withoutPlanner())
-                .isEqualTo(new Semantics(2, Zone.hashesOfRules()))
-                .isNotEqualTo(OWN);
-        assertThat(disputedWith(OWN.withoutPlanner())).isEmpty();
-    }
-
-    @Test
-    void nothingThatThisReleasePlannedIsOutdated() {
-        assertThat(OutdatedViews.of(plan.next(), new Planner(), plan.nextFreeNumber()))
-                .isEqualTo(OutdatedViews.NONE);
+    void anotherVersionTouchesThemAll() {
+        assertThat(disputedWith(new Semantics(OWN.version() + 1, OWN.zones())))
+                .containsExactlyInAnyOrderElementsOf(plan.next().views().keySet());
     }
 
     private List<String> disputedWith(Semantics other) {

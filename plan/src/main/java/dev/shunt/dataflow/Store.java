@@ -3,7 +3,6 @@ package dev.shunt.dataflow;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -67,10 +66,7 @@ public sealed interface Store {
      * @param forkOf present only for the twin of a table that a large load writes
      */
     record Table(
-            StoreId id,
-            List<Integer> keyColumns,
-            List<Expression.Constant> missingValues,
-            @Since(2) Optional<StoreId> forkOf)
+            StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues, Optional<StoreId> forkOf)
             implements Store {
         public Table(StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues) {
             this(id, keyColumns, missingValues, Optional.empty());

@@ -12,7 +12,6 @@ import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
-import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
@@ -45,12 +44,6 @@ public final class Planner {
         return new Planner(reader, normalizer, others);
     }
 
-    /** Its views have the same rows. It only takes no care to keep them from failing on rows that nothing uses. */
-    static Planner unguarded() {
-        return new Planner(
-                new GraphReader(Subqueries.UNGUARDED), GraphNormalizer.withoutEarlyFilters(), Precautions.NONE);
-    }
-
     /** The definitions in some files. For the files that were last planned, nothing is parsed again. */
     public Graph read(List<SourceFile> sources) {
         return reader.read(sources);
@@ -74,7 +67,7 @@ public final class Planner {
             PlanOptions options,
             int firstFreeNumber) {
         boolean sameText = desired.equals(live.sources());
-        // A full refresh of the same text brings up to date what another release has planned.
+        // A full refresh of the same text brings up to date what another version of the planner has planned.
         if (!sameText || options.fullRefresh()) {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
@@ -106,26 +99,6 @@ public final class Planner {
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
     }
 
-    /** How a version's own text would be laid out now, beside its stores. */
-    Layout layoutOf(GraphVersion version, int firstFreeNumber) {
-        List<SourceFile> text = version.sources();
-        Graph bound = PlanningLimit.bind(meter -> reader.read(text, meter));
-        var graph = new ClockedGraph(bound, text, version.catalog(), Instant.now());
-        Function<Graph, Planning> planning = planned -> new Planning(
-                version,
-                text,
-                planned,
-                normalizer,
-                _ -> List.of(),
-                OutdatedViews.OPTIONS,
-                precautions,
-                Set.of(),
-                firstFreeNumber);
-        // This adapts the graph's uses of the time.
-        withoutStoredClock(graph, planned -> planning.apply(planned).plan(text));
-        return planning.apply(graph.graph()).layout();
-    }
-
     private static Optional<String> zoneIn(List<SourceFile> sources) {
         return new GraphText(sources).sqlOf(Definition.TimeZone.NAME);
     }
@@ -146,7 +119,7 @@ public final class Planner {
     private static List<NormalView> formsOf(GraphVersion live, SharedGroups sharing) {
         try {
             Graph graph = new GraphReader().read(live.sources());
-            // The release that planned it may have seen no need for the clock.
+            // The planner of that time may have seen no need for the clock.
             return graph.tables().stream()
                             .allMatch(table -> live.catalog().tables().containsKey(table.name()))
                     ? new GraphNormalizer().normalize(live.catalog().tables(), graph.views(), sharing, Set.of())

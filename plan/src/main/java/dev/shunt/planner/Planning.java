@@ -100,13 +100,6 @@ final class Planning {
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
     }
 
-    Layout layout() {
-        Designed designed = design(new LiveState(live.catalog(), live.dataflow(), live.labels()));
-        var edges = new HashMap<String, List<Edge>>();
-        designed.readings.forEach((name, reading) -> edges.put(name, reading.edges));
-        return new Layout(designed.blueprint, edges);
-    }
-
     private Designed design(LiveState state) {
         PlanningLimit.release();
         var blueprint = new Blueprint(state, changes());

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +35,6 @@ final class FileTrail implements Trail {
 
     private final IntBuffer marks;
     private final List<Death> deaths;
-    private final BooleanSupplier mayTell;
     private final AtomicInteger threads = new AtomicInteger();
     private final ThreadLocal<Integer> slot = ThreadLocal.withInitial(threads::getAndIncrement);
 
@@ -44,15 +42,14 @@ final class FileTrail implements Trail {
 
     private record Deaths(List<Death> all) {}
 
-    private FileTrail(IntBuffer marks, List<Death> deaths, List<StoreId> interruptedIn, BooleanSupplier mayTell) {
+    private FileTrail(IntBuffer marks, List<Death> deaths, List<StoreId> interruptedIn) {
         this.interruptedIn = interruptedIn;
-        this.mayTell = mayTell;
         this.marks = marks;
         this.deaths = deaths;
     }
 
-    /** A node runs without one rather than not at all, as on a full disk. It tells of no death until {@code mayTell}. */
-    static Trail open(Path folder, BooleanSupplier mayTell) {
+    /** A node runs without one rather than not at all, as on a full disk.  */
+    static Trail open(Path folder) {
         try (var file = FileChannel.open(folder.resolve("trail"), CREATE, READ, WRITE)) {
             var bytes = ByteBuffer.allocate(MOST_THREADS * INTS_PER_THREAD * Integer.BYTES);
             file.read(bytes, 0);
@@ -65,8 +62,7 @@ final class FileTrail implements Trail {
                     file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.capacity())
                             .asIntBuffer(),
                     deaths,
-                    marked(bytes.asIntBuffer(), 1),
-                    mayTell);
+                    marked(bytes.asIntBuffer(), 1));
         } catch (IOException failure) {
             LOG.warn("if this node runs out of memory, it will not know in which view", failure);
             return Trail.NONE;
@@ -123,13 +119,11 @@ final class FileTrail implements Trail {
 
     @Override
     public List<StoreId> interruptedIn() {
-        return mayTell.getAsBoolean() ? interruptedIn : List.of();
+        return interruptedIn;
     }
 
     @Override
     public List<Death> deaths() {
-        return !mayTell.getAsBoolean()
-                ? List.of()
-                : deaths.stream().filter(FileTrail::isRecent).toList();
+        return deaths.stream().filter(FileTrail::isRecent).toList();
     }
 }

@@ -73,11 +73,11 @@ final class FolderIdentity {
         if (legible && found.isPresent()) {
             requireOwner(found.get());
         }
-        if (legible && copies.stream().noneMatch(copy -> Files.exists(copy.path()))) {
-            return folder.hasData() ? Founding.UNNAMED : Founding.UNKNOWN;
+        if (legible && copies.stream().noneMatch(copy -> Files.exists(copy.path())) && !folder.hasData()) {
+            return Founding.UNKNOWN;
         } else if (isOnlyNode() && Files.exists(folder.log())) {
             // There is no other copy of its data, and no other node for it to mislead.
-            return Founding.UNNAMED;
+            return Founding.Known.draw();
         }
         LOG.warn(
                 "Damage hides which cluster this folder belongs to. Its data is now in {}, and the node starts empty.",

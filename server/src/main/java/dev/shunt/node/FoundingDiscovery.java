@@ -26,11 +26,9 @@ final class FoundingDiscovery implements FoundingSource {
     private final Set<NodeId> firstVoters;
     private final Supplier<Duration> clock;
     private final Consumer<Founding> save;
-    private final boolean startedEmpty;
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
     private volatile Founding own;
-    private volatile Supplier<Optional<String>> graph = Optional::empty;
     private final CompletableFuture<Founding> known = new CompletableFuture<>();
 
     /** {@code save} must have flushed when it returns. */
@@ -40,7 +38,6 @@ final class FoundingDiscovery implements FoundingSource {
         this.save = save;
         firstVoters = settings.founding().firstVoters();
         own = saved;
-        startedEmpty = saved instanceof Founding.Unknown;
         if (saved instanceof Founding.Unknown && settings.firstStart() && firstVoters.contains(settings.self())) {
             become(new Founding.Proposed(UUID.randomUUID().toString()));
         }
@@ -53,22 +50,13 @@ final class FoundingDiscovery implements FoundingSource {
     }
 
     @Override
-    public Optional<String> graph() {
-        return graph.get();
-    }
-
-    void learnGraphFrom(Supplier<Optional<String>> source) {
-        graph = source;
-    }
-
-    @Override
     public synchronized void heard(NodeId peer, Founding theirs) {
         if (settings.firstStart()
                 && settings.peers().stream().noneMatch(named -> named.id().equals(peer))) {
             // Nodes that were added to the earlier cluster may still be running, and calling.
             return;
         }
-        heard.put(peer, theirs.lacksName() ? Founding.UNNAMED : theirs);
+        heard.put(peer, theirs);
         if (heard.get(peer) instanceof Founding.Known && endOfGrace.isEmpty()) {
             endOfGrace = Optional.of(clock.get().plus(GRACE));
         }
@@ -81,53 +69,17 @@ final class FoundingDiscovery implements FoundingSource {
      * as all its nodes had started by then.
      */
     CompletableFuture<Boolean> mayBeginLog() {
-        if (!settings.firstStart() || isLate(own)) {
+        if (!settings.firstStart()) {
             return CompletableFuture.completedFuture(false);
         }
         return settings.founding().hadMoreFirstVoters()
-                ? known.thenApply(founding -> !founding.lacksName() && !isLate(founding))
+                ? known.thenApply(_ -> true)
                 : CompletableFuture.completedFuture(true);
-    }
-
-    synchronized void drawLateToken() {
-        if (own.equals(Founding.UNNAMED)) {
-            become(Founding.Provisional.draw());
-        }
-    }
-
-    /** {@code all} has what each node of the cluster has saved. */
-    synchronized void nameAfter(List<Founding> all) {
-        var tokens = new TreeSet<String>();
-        for (Founding founding : all) {
-            if (founding instanceof Founding.Provisional(String token)) {
-                tokens.add(token);
-            }
-        }
-        if (own instanceof Founding.Provisional(String token)) {
-            known(all).stream()
-                    .filter(name -> name.tokens().contains(token))
-                    .findFirst()
-                    .or(() -> Optional.of(new Founding.Known(tokens))
-                            .filter(_ -> tokens.size() == all.size() && tokens.contains(token)))
-                    .ifPresent(this::become);
-        }
-    }
-
-    /** A late name that most of so many other nodes have, and that does not admit this one. One node's word is never enough. */
-    static Optional<Founding.Known> nameWithout(Founding own, Collection<Founding> heard, int others) {
-        return sharedByMoreThan(Math.max(1, others / 2), List.copyOf(heard))
-                .filter(name -> name.isLate() && !name.admits(own));
-    }
-
-    private static boolean isLate(Founding founding) {
-        return founding instanceof Founding.Known name && name.isLate();
     }
 
     private void review() {
         Optional<? extends Founding> settled = switch (own) {
-            // A node that waits to be added has no part in the naming, and holds nothing but what these peers gave it.
-            case Founding.Known _, Founding.Provisional _ ->
-                startedEmpty && own.lacksName() ? ofMostPeers().filter(Founding.Known::isLate) : Optional.empty();
+            case Founding.Known _ -> Optional.empty();
             case Founding.Proposed(String token) ->
                 known(heard.values()).stream()
                         .filter(founding -> founding.tokens().contains(token))
@@ -137,7 +89,7 @@ final class FoundingDiscovery implements FoundingSource {
             case Founding.Unknown _ -> settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
         };
         settled.ifPresent(this::become);
-        if (own instanceof Founding.Known || own.lacksName()) {
+        if (own instanceof Founding.Known) {
             known.complete(own);
         }
     }

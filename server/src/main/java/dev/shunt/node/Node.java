@@ -40,7 +40,6 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,7 +62,7 @@ public final class Node {
         Urgency.PROMPT.adopt();
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.lock();
-        Founding founding = claim(folder, settings);
+        Founding founding = folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
             start(settings, folder, founding).join();
@@ -72,19 +71,6 @@ public final class Node {
         }
         LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
         Runtime.getRuntime().halt(0);
-    }
-
-    /** A folder from before the cluster was named may as well be another cluster's, so the node goes on as an empty one. */
-    private static Founding claim(NodeFolder folder, NodeSettings settings) throws IOException {
-        Founding saved = folder.claim(settings);
-        Optional<Founding.Known> name = LateNaming.missedBy(settings, saved);
-        if (name.isEmpty()) {
-            return saved;
-        }
-        LOG.warn(
-                "This folder is from before the upgrade, or of another cluster. Its data is now in {}, and the node starts empty.",
-                folder.setDataAside());
-        return new FolderIdentity(folder, settings).save(name.get());
     }
 
     /** The future completes when the node has been removed from the cluster. */
@@ -105,7 +91,7 @@ public final class Node {
         ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
         var newestShape = new AtomicReference<>(shape);
-        Trail trail = FileTrail.open(folder.path(), () -> newestShape.get().featureLevel() >= 2);
+        Trail trail = FileTrail.open(folder.path());
         var builds = new BuildResources(
                         Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
                         cores,
@@ -121,12 +107,10 @@ public final class Node {
                 settings.clusterId(),
                 discovery,
                 settings.credentials());
-        SavedGraph graph = SavedGraph.open(folder, settings, founding);
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
 
         replicas.startScrubbing(newestShape::get);
-        replicas.startVerifying(newestShape::get);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var scratch = new Scratch(folder.scratch());
         var gateway = new Gateway(
@@ -154,7 +138,6 @@ public final class Node {
                 .start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
-        discovery.learnGraphFrom(() -> graph.id().or(() -> LoggedGraph.of(coordinator.ledger())));
         var log = new RatisLog(
                 folder.log(),
                 transport,
@@ -192,11 +175,9 @@ public final class Node {
                 folder,
                 new ThreadLoop("users"),
                 settings.allowVouch() || settings.allowFirstPassword());
-        new LateNaming(discovery, transport, newestShape::get, new ThreadLoop("naming")).start();
         transport.start();
         var _ = discovery.mayBeginLog().thenAccept(log::start);
         users.start();
-        graph.learn(gateway, discovery, new ThreadLoop("graph"));
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());

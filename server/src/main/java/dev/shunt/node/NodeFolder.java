@@ -69,15 +69,6 @@ public record NodeFolder(Path path) {
         new CheckedFile(usersFile()).write(Base64.getEncoder().encodeToString(Codec.encode(users)));
     }
 
-    /** See {@link SavedGraph}. */
-    Optional<String> graph() throws IOException {
-        return new CheckedFile(graphFile()).read();
-    }
-
-    void saveGraph(String id) throws IOException {
-        new CheckedFile(graphFile()).write(id);
-    }
-
     Path log() {
         return path.resolve("log");
     }
@@ -143,7 +134,7 @@ public record NodeFolder(Path path) {
     /** Leaves the node with an empty disk, and gives the folder that now has its data. */
     Path setDataAside() throws IOException {
         Path aside = Files.createTempDirectory(path, "unidentified-");
-        for (Path data : List.of(log(), shards(), loads(), shapeFile(), usersFile(), graphFile())) {
+        for (Path data : List.of(log(), shards(), loads(), shapeFile(), usersFile())) {
             if (Files.exists(data)) {
                 Files.move(data, aside.resolve(data.getFileName()));
             }
@@ -167,10 +158,6 @@ public record NodeFolder(Path path) {
 
     private Path usersFile() {
         return path.resolve("users");
-    }
-
-    private Path graphFile() {
-        return path.resolve("graph");
     }
 
     private Path lockFile() {

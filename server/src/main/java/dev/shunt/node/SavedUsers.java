@@ -99,7 +99,6 @@ final class SavedUsers implements UserSource {
         return newestOf(answers);
     }
 
-    /** A vouch needs survivors that support this, so it is asked at every feature level. */
     private List<Optional<UsersOnDisk>> askAll() {
         List<CompletableFuture<Optional<UsersOnDisk>>> answers = shape.get().nodes().stream()
                 .map(node -> transport

@@ -1,6 +1,7 @@
 package dev.shunt.session;
 
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.value.SqlException;
@@ -22,20 +23,16 @@ final class FrozenViews {
                 .ifPresent(freeze -> admit(names, freeze, snapshot, client));
     }
 
-    /**
-     * The tables and views that are behind a large transaction, or are set aside and have yet to catch up. One that is only withheld
-     * lacks no write, and may stay so for as long as a hold lasts.
-     */
+    /** The tables and views that are behind a large transaction, or are set aside and have yet to catch up. */
     static List<String> catchingUp(Snapshot snapshot) {
         Set<String> loading =
                 snapshot.unfinishedLoad().map(UnfinishedLoad::affected).orElse(Set.of());
-        return snapshot.setAside().stream().allMatch(group -> group.stores().isEmpty()) && loading.isEmpty()
+        return snapshot.setAside().isEmpty() && loading.isEmpty()
                 ? List.of()
                 : snapshot.catalog().relations().keySet().stream()
                         .filter(name -> loading.contains(name)
                                 || snapshot.setAside(name)
-                                        .filter(group -> group.isCatchingUp()
-                                                && !group.stores().isEmpty())
+                                        .filter(SetAside::isCatchingUp)
                                         .isPresent())
                         .sorted()
                         .toList();

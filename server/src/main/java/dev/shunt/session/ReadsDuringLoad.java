@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * Chooses the point for a statement that comes while a large transaction is being applied. What has twins, or does not
- * depend on that, is read at the newest point. The rest, as when an upgrade has yet to be finished, is read at the point
+ * depend on that, is read at the newest point. The rest, such as a view that went live after it began, is read at the point
  * before it, which is still fresh until somebody else writes.
  * A statement, or a repeatable read, for which neither point is right waits until the large transaction has ended.
  */

@@ -33,7 +33,6 @@ class FileTrailTest {
         assertThat(open().deaths())
                 .extracting(Trail.Death::inEpoch, Trail.Death::inBackfill)
                 .containsExactly(tuple(STORES, List.of()), tuple(List.of(), STORES));
-        assertThat(FileTrail.open(folder, () -> false).deaths()).isEmpty();
     }
 
     @Test
@@ -45,6 +44,6 @@ class FileTrailTest {
     }
 
     private Trail open() {
-        return FileTrail.open(folder, () -> true);
+        return FileTrail.open(folder);
     }
 }

@@ -8,16 +8,12 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Founding;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FoundingDiscoveryTest {
     private static final Founding EARLIER = Founding.parse("known a b");
     private static final Founding CURRENT = Founding.parse("known c d");
-    private static final Founding LATE = Founding.parse("known late-a late-b");
 
     private Duration now = Duration.ZERO;
 
@@ -35,7 +31,7 @@ class FoundingDiscoveryTest {
                 .matches(third.own()::admits)
                 .matches(second.own()::admits);
         assertThat(first.own().admits(EARLIER)).isFalse();
-        assertThat(first.own().admits(Founding.UNNAMED)).isFalse();
+        assertThat(first.own().admits(EARLIER)).isFalse();
     }
 
     @Test
@@ -64,10 +60,10 @@ class FoundingDiscoveryTest {
     @Test
     void anEmptyNodeGoesByTheOnlyOtherThatIsUpAfterAWhile() {
         FoundingDiscovery empty = start(0, false);
-        empty.heard(new NodeId(1), Founding.UNNAMED);
+        empty.heard(new NodeId(1), EARLIER);
         assertThat(empty.own()).isEqualTo(Founding.UNKNOWN);
-        hearForLong(empty, 1, Founding.UNNAMED);
-        assertThat(empty.own()).isEqualTo(Founding.UNNAMED);
+        hearForLong(empty, 1, EARLIER);
+        assertThat(empty.own()).isEqualTo(EARLIER);
     }
 
     @Test
@@ -89,9 +85,9 @@ class FoundingDiscoveryTest {
         assertThat(late.mayBeginLog()).isNotDone();
 
         for (int node = 0; node < 3; node++) {
-            late.heard(new NodeId(node), Founding.UNNAMED);
+            late.heard(new NodeId(node), EARLIER);
         }
-        assertThat(late.own()).isEqualTo(Founding.UNNAMED);
+        assertThat(late.own()).isEqualTo(EARLIER);
         assertThat(late.mayBeginLog()).isCompletedWithValue(false);
     }
 
@@ -101,60 +97,6 @@ class FoundingDiscoveryTest {
         founder.heard(new NodeId(4), start("aaabc", 4, true).own());
         founder.heard(new NodeId(0), start("aaabc", 0, true).own());
         assertThat(founder.mayBeginLog()).isCompletedWithValue(true);
-    }
-
-    @Test
-    void aClusterOfAnEarlierReleaseRefusesUnnamedFoldersOnlyOnceNoneOfItsNodesHasOne() {
-        List<FoundingDiscovery> nodes = IntStream.range(0, 3)
-                .mapToObj(node -> start("abc", node, false, Founding.UNNAMED))
-                .toList();
-        for (FoundingDiscovery node : nodes) {
-            assertThat(nodes).allMatch(other -> other.own().admits(Founding.UNNAMED));
-            node.drawLateToken();
-            nodes.getFirst()
-                    .nameAfter(nodes.stream().map(FoundingDiscovery::own).toList());
-        }
-        Founding name = nodes.getFirst().own();
-        assertThat(name.admits(Founding.UNNAMED)).isFalse();
-        assertThat(name.admits(Founding.Provisional.draw())).isFalse();
-        assertThat(nodes).allMatch(node -> name.admits(node.own()) && node.own().admits(name));
-
-        nodes.get(1).nameAfter(List.of(name, nodes.get(1).own(), Founding.UNKNOWN));
-        assertThat(nodes.get(1).own()).isEqualTo(name);
-        assertThat(start("abc", 2, true, name).mayBeginLog()).isCompletedWithValue(false);
-    }
-
-    @Test
-    void aFolderGivesWayOnlyToALateNameThatMostOthersHave() {
-        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE, LATE), 2))
-                .isPresent();
-        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE), 1))
-                .isEmpty();
-        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(LATE, LATE), 4))
-                .isEmpty();
-        assertThat(FoundingDiscovery.nameWithout(Founding.UNNAMED, List.of(CURRENT, CURRENT), 2))
-                .isEmpty();
-        assertThat(FoundingDiscovery.nameWithout(new Founding.Provisional("late-a"), List.of(LATE, LATE), 2))
-                .isEmpty();
-    }
-
-    @Test
-    void aNodeThatStartedEmptyFollowsTheOthersToTheirLateName() {
-        FoundingDiscovery node = start(2, false);
-        for (Founding theirs : List.of(Founding.Provisional.draw(), LATE)) {
-            node.heard(new NodeId(0), theirs);
-            node.heard(new NodeId(1), theirs);
-            assertThat(node.own().admits(theirs)).isTrue();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            "D2: until it is named, a cluster admits any node that runs an earlier release, or whose log has no migration")
-    void twoClustersOfAnEarlierReleaseAreToldApartBeforeTheyAreNamed() {
-        Founding ofOne = start("abc", 0, false, Founding.UNNAMED).own();
-        Founding ofAnother = start("abc", 1, false, Founding.UNNAMED).own();
-        assertThat(ofOne.admits(ofAnother)).isFalse();
     }
 
     private void hearForLong(FoundingDiscovery node, int peer, Founding theirs) {

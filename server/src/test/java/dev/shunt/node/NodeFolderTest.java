@@ -69,7 +69,7 @@ class NodeFolderTest {
         assertThat(new NodeFolder(ofThree).claim(settings(ofThree, "abc", 0))).isEqualTo(Founding.UNKNOWN);
         assertThat(ofThree.resolve("log")).doesNotExist();
         assertThat(ofThree).isDirectoryRecursivelyContaining("glob:**/unidentified-*/log");
-        assertThat(new NodeFolder(alone).claim(settings(alone, "a", 0))).isEqualTo(Founding.UNNAMED);
+        assertThat(new NodeFolder(alone).claim(settings(alone, "a", 0))).isInstanceOf(Founding.Known.class);
         assertThat(alone.resolve("log")).exists();
     }
 
@@ -91,13 +91,14 @@ class NodeFolderTest {
     }
 
     @Test
-    void aFolderOfAnEarlierReleaseIsUnnamedAndAnotherNodesIsRefused(@TempDir Path path) throws IOException {
+    void aFolderThatHasLostItsFoundingIsSetAsideAndAnotherNodesIsRefused(@TempDir Path path) throws IOException {
         NodeFolder folder = used(path, "abc");
         assertThatThrownBy(() -> folder.claim(settings(path, "abc", 1))).hasMessageContaining("and not");
         Files.delete(path.resolve("founding"));
         Files.delete(path.resolve("founding.copy"));
         assertThatThrownBy(() -> folder.claim(settings(path, "abc", 1))).hasMessageContaining("and not");
-        assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(Founding.UNNAMED);
+        assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(Founding.UNKNOWN);
+        assertThat(path).isDirectoryRecursivelyContaining("glob:**/unidentified-*/log");
     }
 
     @ParameterizedTest
@@ -111,7 +112,8 @@ class NodeFolderTest {
         Files.delete(path.resolve("founding"));
         Files.delete(path.resolve("founding.copy"));
         Files.createFile(path.resolve(data));
-        assertThat(folder.claim(settings(path, "abcd", 3))).isEqualTo(Founding.UNNAMED);
+        assertThat(folder.claim(settings(path, "abcd", 3))).isEqualTo(Founding.UNKNOWN);
+        assertThat(path).isDirectoryRecursivelyContaining("glob:**/unidentified-*/" + data);
     }
 
     @Test

@@ -88,8 +88,6 @@ public final class FakeDatabase implements Database {
     private Runnable beforeLookup = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
 
-    private volatile boolean hasLocks = true;
-
     public FakeDatabase(String tables) {
         define(tables);
         recent = catalog;
@@ -131,10 +129,6 @@ public final class FakeDatabase implements Database {
     }
 
     /** From now on locks must be renewed after each lookup, and this happens while that waits. */
-    public void withoutLocks() {
-        hasLocks = false;
-    }
-
     public void beforeRenewal(Runnable action) {
         renewal = () -> {
             action.run();
@@ -232,11 +226,6 @@ public final class FakeDatabase implements Database {
             @Override
             public long number() {
                 return 0;
-            }
-
-            @Override
-            public boolean areSupported() {
-                return hasLocks;
             }
 
             @Override
@@ -370,10 +359,6 @@ public final class FakeDatabase implements Database {
         public void close() {
             entries.clear();
         }
-    }
-
-    public void withhold(String view) {
-        setAside = List.of(SetAside.withholding(List.of(view), SetAside.Cause.HEAVY_WRITE, "it is in doubt", 0));
     }
 
     private final class ListLoad implements Load {

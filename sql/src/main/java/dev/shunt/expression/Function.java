@@ -22,7 +22,6 @@ import dev.shunt.expression.builtin.Transcendentals;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Numerics;
-import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.Zone;
@@ -397,7 +396,6 @@ public enum Function {
             .takesNulls()
             .neverFails()),
     /** Fails, for the name of a setting that was not found. It stands beside the settings, so no shard computes it. */
-    @Since(2)
     UNKNOWN_SETTING(unnamed().takes("text -> text").by(o -> o.unary(SpecialForms::unknownSetting))),
     /** See {@link Clock}. */
     CLOCK(unnamed()

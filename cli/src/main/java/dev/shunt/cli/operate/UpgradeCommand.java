@@ -1,6 +1,7 @@
 package dev.shunt.cli.operate;
 
 import dev.shunt.admin.MembershipApi.NodeLevel;
+import dev.shunt.admin.MembershipApi.Upgrade;
 import dev.shunt.admin.MembershipApi.UpgradeReply;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
@@ -11,15 +12,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "upgrade", description = "Show how far an upgrade has come, or finish it.")
+@Command(name = "upgrade", description = "Show how far an upgrade has come, hold it back, or finish it.")
 public final class UpgradeCommand implements Callable<Integer> {
-    // Turns on what the release adds, including fixes that need its new records; there is no one gain to measure. Off,
-    // as until then any node can go back. Turn it on once all nodes run the release and you trust it. See
-    // journal/feature-levels.md.
+    // Lets any node go back to the last release; there is no gain to measure. Off, as the new release's fixes may need
+    // its
+    // level. Turn it on before an upgrade that you may want to undo. See journal/deleting-old-levels.md.
+    @Option(
+            names = "--hold",
+            description = "Keep the feature level as it is when all nodes run a new release, so that they can go back.")
+    private boolean hold;
+
     @Option(
             names = "--finish",
-            description =
-                    "Turn on what the new release adds, once all nodes run it. The old one can then not run again.")
+            description = "End a hold, and turn on what the new release adds. The old one can then not run again.")
     private boolean finish;
 
     @Mixin
@@ -27,8 +32,11 @@ public final class UpgradeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (hold && finish) {
+            throw new IllegalArgumentException("Pass --hold or --finish, and not both.");
+        }
         try (AdminClient client = cluster.connect()) {
-            UpgradeReply reply = client.upgrade(finish);
+            UpgradeReply reply = client.upgrade(new Upgrade(finish, hold));
             if (reply.problem().isPresent()) {
                 return cluster.fail(reply.problem().get());
             }
@@ -39,6 +47,9 @@ public final class UpgradeCommand implements Callable<Integer> {
 
     private static String describe(UpgradeReply reply) {
         var text = new StringJoiner("\n").add("The cluster is at feature level " + reply.featureLevel() + ".");
+        if (reply.held()) {
+            text.add("It is held there until shunt upgrade --finish.");
+        }
         for (NodeLevel node : reply.nodes()) {
             String state =
                     node.supports().map(level -> "supports level " + level).orElse("does not answer");

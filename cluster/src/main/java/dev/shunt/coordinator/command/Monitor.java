@@ -7,7 +7,6 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Ledger;
 import java.time.Duration;
@@ -32,14 +31,14 @@ public final class Monitor {
     private Duration sampledAt;
     private double worstLagSeconds;
 
-    public Monitor(LeaderTerm term, Roster roster, Generations generations, Pace pace, WithheldViews withheld) {
+    public Monitor(LeaderTerm term, Roster roster, Generations generations, Pace pace) {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
         this.pace = pace;
         lag = new LagMeter(term, term.ledger()::latest);
         loadLag = new LagMeter(term, () -> term.state().published());
-        reporter = new StatusReporter(term, roster, generations, lag, loadLag, withheld);
+        reporter = new StatusReporter(term, roster, generations, lag, loadLag);
         sampledAt = term.loop().now();
     }
 

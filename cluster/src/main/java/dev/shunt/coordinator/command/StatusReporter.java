@@ -8,7 +8,6 @@ import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.health.Resource;
@@ -25,10 +24,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Describes the cluster for {@code shunt status}. */
@@ -40,16 +36,8 @@ final class StatusReporter {
     private final Generations generations;
     private final LagMeter lag;
     private final LagMeter loadLag;
-    private final WithheldViews withheld;
 
-    StatusReporter(
-            LeaderTerm term,
-            Roster roster,
-            Generations generations,
-            LagMeter lag,
-            LagMeter loadLag,
-            WithheldViews withheld) {
-        this.withheld = withheld;
+    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag, LagMeter loadLag) {
         this.loadLag = loadLag;
         this.lag = lag;
         this.term = term;
@@ -119,12 +107,8 @@ final class StatusReporter {
 
     private Stream<StatusApi.StaleViews> setAside(ClusterState state) {
         GraphVersion live = state.journal().live();
-        List<SetAside> stopped = term.ledger().setAside().withViewsIn(live);
-        Stream<SetAside> unread =
-                generations.isServing() ? withheld.at(term.ledger().latest()).stream() : Stream.empty();
-        return Stream.concat(
-                stopped.stream().map(group -> describe(group, Downstream.views(group.stores(), live.catalog()))),
-                unread.map(group -> describe(group.with(Optional.empty()), group.withheld())));
+        return term.ledger().setAside().withViewsIn(live).stream()
+                .map(group -> describe(group, Downstream.views(group.stores(), live.catalog())));
     }
 
     private StatusApi.StaleViews describe(Interim interim, Catalog catalog) {
@@ -166,13 +150,12 @@ final class StatusReporter {
                 .filter(node -> !roster.reports().containsKey(node))
                 .map(NodeId::number)
                 .toList();
-        return Optional.of(MissingShards.explain(lacking, unverified(), absent));
-    }
-
-    private Map<NodeId, Set<ShardId>> unverified() {
-        var byNode = new TreeMap<NodeId, Set<ShardId>>();
-        roster.reports().forEach((node, report) -> report.unverified().ifPresent(shards -> byNode.put(node, shards)));
-        return byNode;
+        return Optional.of("No node that is up has a current copy of %d of the shards. %s"
+                .formatted(
+                        lacking.size(),
+                        absent.isEmpty()
+                                ? "If a node's disk is full, make room, and its copies count again. If none is, and this lasts, restore from a backup."
+                                : "Waiting for one of the nodes " + absent + "."));
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

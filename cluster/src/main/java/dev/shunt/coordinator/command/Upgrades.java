@@ -1,7 +1,5 @@
 package dev.shunt.coordinator.command;
 
-import static dev.shunt.log.ReplicatedLog.LEVEL_THAT_SKIPS_GENERATIONS;
-
 import dev.shunt.admin.MembershipApi.NodeLevel;
 import dev.shunt.admin.MembershipApi.Upgrade;
 import dev.shunt.admin.MembershipApi.UpgradeReply;
@@ -9,32 +7,31 @@ import dev.shunt.admin.Problem;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.log.ReplicatedLog;
+import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
-import dev.shunt.topology.MembershipState;
-import dev.shunt.topology.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the cluster's feature level to the highest that every node supports. That shuts older releases out, so it waits
- * for a person to ask, unless the cluster is new, or has been vouched for.
+ * Raises the cluster's feature level to the highest that every node supports, which shuts older releases out. It does so by
+ * itself, unless an operator holds it back so that nodes can still return to the last release.
  */
 public final class Upgrades {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private final LeaderTerm term;
     private final Roster roster;
     private final SemanticsKeeper semantics;
-    private boolean raising;
-    private boolean heldBack;
+    private boolean trying;
+    private boolean hasTried;
 
     public Upgrades(LeaderTerm term, Roster roster, SemanticsKeeper semantics) {
         this.term = term;
@@ -43,31 +40,32 @@ public final class Upgrades {
     }
 
     public void review() {
-        if (!raising && (isNewAndBehind() || holdsGenerationsBack()) && roster.isSettled()) {
-            raising = true;
+        if (!trying && isDue() && roster.isSettled()) {
+            trying = true;
             ClusterShape shape = term.shape();
-            var _ = Futures.all(
-                            roster.reports().keySet().stream().map(this::ask).toList())
-                    .thenComposeAsync(
-                            nodes ->
-                                    holdsGenerationsBack() ? raiseAfterVouch(shape, nodes) : raiseUnasked(shape, nodes),
-                            term.loop())
-                    .whenComplete((_, _) -> term.loop().schedule(LeaderTerm.TICK, () -> raising = false));
+            term.afterwards(
+                    askAll(shape)
+                            .thenComposeAsync(
+                                    nodes -> isDue() ? raise(shape, nodes) : reply(nodes, Optional.empty()),
+                                    term.loop()),
+                    () -> {
+                        hasTried = true;
+                        term.loop().schedule(INTERVAL, () -> trying = false);
+                    });
         }
     }
 
-    /** After a vouch, a generation at the first level may have the number of one in a history that was given up. */
-    public boolean holdsGenerationsBack() {
-        return term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
-                && term.shape().featureLevel() < LEVEL_THAT_SKIPS_GENERATIONS;
+    private boolean isDue() {
+        return term.shape().featureLevel() < Format.featureLevel()
+                && !term.ledger().holdsUpgrades();
     }
 
-    /** Completes once a migration may begin. A new cluster's first would leave it at the level that it then has. */
+    /** Completes once a migration may begin. It must not be refused for a level that is about to be raised. */
     CompletableFuture<Void> settled() {
         if (term.hasEnded()) {
             return CompletableFuture.failedFuture(LeaderTerm.notCoordinator());
         }
-        if ((heldBack || !isNewAndBehind()) && semantics.isAdopted()) {
+        if ((hasTried || !isDue()) && semantics.isAdopted()) {
             return CompletableFuture.completedFuture(null);
         }
         var later = new CompletableFuture<Void>();
@@ -75,56 +73,38 @@ public final class Upgrades {
         return later;
     }
 
-    private boolean isNewAndBehind() {
-        return term.state().journal().lastMigration() == 0 && term.shape().featureLevel() < Format.featureLevel();
-    }
-
-    /** A founder that is down is not waited for. Should it come with an older release, it stops, and says why. */
-    private CompletableFuture<Void> raiseUnasked(ClusterShape shape, List<NodeLevel> nodes) {
-        List<Integer> levels =
-                nodes.stream().flatMap(node -> node.supports().stream()).toList();
-        heldBack = (levels.isEmpty() && !nodes.isEmpty())
-                || levels.stream().anyMatch(level -> level < Format.featureLevel());
-        return heldBack
-                        || !isNewAndBehind()
-                        || 2 * levels.size()
-                                < shape.nodes(MembershipState.MEMBER).size()
-                ? CompletableFuture.completedFuture(null)
-                : Membership.record(term, shape.atFeatureLevel(Format.featureLevel()));
-    }
-
-    /**
-     * Nor are the nodes that a vouch found missing, and one that returns with the earlier release stops. The level must not
-     * stop so many voters that the log does, so until enough are upgraded no generation starts.
-     */
-    private CompletableFuture<Void> raiseAfterVouch(ClusterShape shape, List<NodeLevel> nodes) {
-        Set<NodeId> voters = term.log().voters();
-        long upgraded = nodes.stream()
-                .filter(node -> voters.contains(new NodeId(node.node())))
-                .filter(node -> node.supports().orElse(0) >= LEVEL_THAT_SKIPS_GENERATIONS)
-                .count();
-        if (2 * upgraded <= voters.size()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        LOG.warn("finishing the upgrade to feature level {}, which a vouch needs", LEVEL_THAT_SKIPS_GENERATIONS);
-        return Membership.record(term, shape.atFeatureLevel(LEVEL_THAT_SKIPS_GENERATIONS));
-    }
-
     CompletableFuture<UpgradeReply> run(Upgrade request) {
         ClusterShape shape = term.shape();
-        List<CompletableFuture<NodeLevel>> answers =
-                shape.nodes().stream().map(this::ask).toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList())
+        return askAll(shape)
                 .thenComposeAsync(
-                        nodes -> request.finish() ? raise(shape, nodes) : reply(shape, nodes, Optional.empty()),
+                        nodes -> {
+                            if (request.hold()) {
+                                return hold(true, nodes);
+                            }
+                            return request.finish() ? finish(shape, nodes) : reply(nodes, Optional.empty());
+                        },
                         term.loop());
     }
 
-    private CompletableFuture<NodeLevel> ask(NodeId node) {
-        return term.transport()
-                .call(node, ToWorker.FEATURE_LEVEL, null)
-                .handle((level, _) -> new NodeLevel(node.number(), Optional.ofNullable(level)));
+    private CompletableFuture<UpgradeReply> finish(ClusterShape shape, List<NodeLevel> nodes) {
+        return raise(shape, nodes)
+                .thenCompose(raised ->
+                        raised.problem().isPresent() ? CompletableFuture.completedFuture(raised) : hold(false, nodes));
+    }
+
+    private CompletableFuture<UpgradeReply> hold(boolean held, List<NodeLevel> nodes) {
+        return term.append(new Step.HoldUpgrades(held))
+                .thenCompose(verdict -> verdict.applied()
+                        ? reply(nodes, Optional.empty())
+                        : CompletableFuture.failedFuture(LeaderTerm.notCoordinator()));
+    }
+
+    private CompletableFuture<List<NodeLevel>> askAll(ClusterShape shape) {
+        return Futures.all(shape.nodes().stream()
+                .map(node -> term.transport()
+                        .call(node, ToWorker.FEATURE_LEVEL, null)
+                        .handle((level, _) -> new NodeLevel(node.number(), Optional.ofNullable(level))))
+                .toList());
     }
 
     /** The step is void if a node was added since these were asked. One that goes back to an older release stops. */
@@ -138,20 +118,19 @@ public final class Upgrades {
             String why =
                     "Cannot finish the upgrade: the nodes %s are down or run an older release. Nothing was changed."
                             + " Start them with the new release, or drain them.";
-            return reply(shape, nodes, Optional.of(new Problem(Problem.Kind.REFUSED, why.formatted(behind))));
+            return reply(nodes, Optional.of(new Problem(Problem.Kind.REFUSED, why.formatted(behind))));
         }
         if (newest == shape.featureLevel()) {
-            return reply(shape, nodes, Optional.empty());
+            return reply(nodes, Optional.empty());
         }
-        ClusterShape next = shape.atFeatureLevel(newest);
-        return Membership.record(term, next).thenCompose(_ -> {
+        return Membership.record(term, shape.atFeatureLevel(newest)).thenCompose(_ -> {
             LOG.info("the cluster's feature level is now {}", newest);
-            return reply(next, nodes, Optional.empty());
+            return reply(nodes, Optional.empty());
         });
     }
 
-    private static CompletableFuture<UpgradeReply> reply(
-            ClusterShape shape, List<NodeLevel> nodes, Optional<Problem> problem) {
-        return CompletableFuture.completedFuture(new UpgradeReply(problem, shape.featureLevel(), nodes));
+    private CompletableFuture<UpgradeReply> reply(List<NodeLevel> nodes, Optional<Problem> problem) {
+        return CompletableFuture.completedFuture(new UpgradeReply(
+                problem, term.shape().featureLevel(), term.ledger().holdsUpgrades(), nodes));
     }
 }

@@ -20,8 +20,6 @@ final class BuildDriver {
     /** Each stage of a migration waits half of this for nothing. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(15);
 
-    private static final int LEVEL_WITH_RANGES = 2;
-
     /** What a failover may cost a scan, besides the time in which a checkpoint is saved. */
     private static final Duration SHORTEST_RANGE = Duration.ofSeconds(1);
 
@@ -85,7 +83,7 @@ final class BuildDriver {
     }
 
     private BuildOrder inRanges(BuildOrder order) {
-        return term.shape().featureLevel() >= LEVEL_WITH_RANGES ? order.inRanges(isRangeOver()) : order;
+        return order.inRanges(isRangeOver());
     }
 
     /** Whether the last epoch finished a range or a backfill, which only a checkpoint makes safe. */

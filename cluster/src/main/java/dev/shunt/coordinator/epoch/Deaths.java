@@ -33,7 +33,7 @@ final class Deaths {
             UnaryOperator<List<StoreId>> origins,
             Predicate<StoreId> computed,
             Predicate<StoreId> built) {
-        reports.forEach((node, report) -> report.deaths().orElse(List.of()).stream()
+        reports.forEach((node, report) -> report.deaths().stream()
                 .filter(death -> seen.add(new Known(node, death)))
                 .flatMap(death -> Stream.concat(
                                 origins.apply(death.inEpoch()).stream(),

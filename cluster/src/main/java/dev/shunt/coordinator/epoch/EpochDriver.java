@@ -18,7 +18,6 @@ import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.RunningMigration;
-import dev.shunt.ledger.SemanticsNote;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
@@ -28,11 +27,11 @@ import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
-import dev.shunt.topology.Format;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -356,9 +355,7 @@ final class EpochDriver {
                             .filter(MigrationBuild::isComplete)
                             .map(MigrationBuild::migration)
                             .toList(),
-                    term.shape().featureLevel() == Format.FIRST_FEATURE_LEVEL
-                            ? SemanticsNote.addedTo(setAside, work.journal().firstFreeNumber())
-                            : setAside);
+                    setAside);
             long now = term.loop().wallMillis();
             workers.record(
                     writes.load()
@@ -367,7 +364,7 @@ final class EpochDriver {
                                             publication,
                                             load,
                                             work.journal().possibleDataflows(),
-                                            work.twins().map(Twins::byOrigin)),
+                                            work.twins().map(Twins::byOrigin).orElse(Map.of())),
                                     now))
                             .orElseGet(() -> new Step.Publish(publication, now)),
                     () -> {});

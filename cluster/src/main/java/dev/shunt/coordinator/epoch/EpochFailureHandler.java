@@ -156,21 +156,24 @@ final class EpochFailureHandler {
         if (stores.isEmpty() && !failure.get().stores().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        if (failure.get().isOverrun()) {
-            failedEpochs = 0;
-            return overran(new EpochFailure(stores, failure.get().error()), last.get());
-        }
-        String reason = "of an internal error: " + failure.get().error().orElseThrow();
-        if (stores.isEmpty()) {
-            LOG.error("no epoch can finish, because {}", reason);
-            unexplainedError = failure.get().error();
-            return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
-        }
-        return blame(stores, SetAside.Cause.INTERNAL_ERROR, reason);
+        return switch (failure.get()) {
+            case EpochFailure.Overrun overrun -> overran(stores, overrun, last.get());
+            case EpochFailure.Thrown thrown -> threw(stores, thrown);
+        };
     }
 
-    private CompletableFuture<?> overran(EpochFailure failure, Epoch epoch) {
-        List<StoreId> stores = failure.stores();
+    private CompletableFuture<?> threw(List<StoreId> stores, EpochFailure.Thrown failure) {
+        String reason = "of an internal error: " + failure.exception();
+        if (stores.isEmpty()) {
+            LOG.error("no epoch can finish, because {}", reason);
+            unexplainedError = Optional.of(failure.exception());
+            return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
+        }
+        return blame(stores, failure.cause(), reason);
+    }
+
+    private CompletableFuture<?> overran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
+        failedEpochs = 0;
         List<StoreId> built = stores.stream().filter(this::isBuilt).toList();
         if (!built.isEmpty() && (epoch.pieceRows > 0 || epoch.rowsWritten == 0)) {
             return migrationOverran(built, failure, epoch);
@@ -185,13 +188,13 @@ final class EpochFailureHandler {
     private CompletableFuture<?> blameWrites(
             List<StoreId> stores, String reason, CommitPoint from, List<Portion> suspects) {
         buildingOn(stores).stream()
-                .filter(this::canBeginAgain)
+                .filter(RunningMigration::canBeRequeued)
                 .forEach(current -> deferred.overwhelmed(current.migration(), stores, from, suspects));
         return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
     }
 
     /** If writes beside the piece were the cause, their replay shows it, as that has no piece. */
-    private CompletableFuture<?> migrationOverran(List<StoreId> stores, EpochFailure failure, Epoch epoch) {
+    private CompletableFuture<?> migrationOverran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
         Optional<String> whyIndivisible = failure.whyIndivisible();
         List<RunningMigration> migrations = buildingOn(stores);
         List<Long> ids =
@@ -212,8 +215,8 @@ final class EpochFailureHandler {
                     pieces.mostRows());
             return CompletableFuture.completedFuture(null);
         }
-        boolean canBeginAgain = migrations.stream().allMatch(this::canBeginAgain);
-        if (failure.isDueToWrites() && (canBeginAgain || !canGoOnInBulk(migrations))) {
+        boolean canBeginAgain = migrations.stream().allMatch(RunningMigration::canBeRequeued);
+        if (failure.dueToWrites() && (canBeginAgain || !canGoOnInBulk(migrations))) {
             // It may have waited in a buffer, so its size is not known.
             return blameWrites(stores, "a write during its backfill " + TOO_MUCH, epoch.from, List.of());
         }
@@ -221,6 +224,7 @@ final class EpochFailureHandler {
                 || BackfillId.mixWithWritesIn(stores, term.state().journal().dataflow());
         return cannotGoOn(
                 stores,
+                SetAside.Cause.TOO_LARGE,
                 whyIndivisible.orElse("one row " + TOO_MUCH),
                 inDoubt && canBeginAgain && doubtful.allowRestartOf(ids)
                         ? Optional.of("a row, which may be of a write during its backfill, " + TOO_MUCH)
@@ -228,7 +232,8 @@ final class EpochFailureHandler {
     }
 
     /** For stores that their migrations cannot build as they were planned, or not from this snapshot. */
-    private CompletableFuture<?> cannotGoOn(List<StoreId> stores, String reason, Optional<String> reasonToBeginAgain) {
+    private CompletableFuture<?> cannotGoOn(
+            List<StoreId> stores, SetAside.Cause cause, String reason, Optional<String> reasonToBeginAgain) {
         List<RunningMigration> migrations = buildingOn(stores);
         if (canGoOnInBulk(migrations)) {
             migrations.forEach(current -> pieces.awaitPlan(
@@ -240,12 +245,11 @@ final class EpochFailureHandler {
             return blame(stores, SetAside.Cause.HEAVY_WRITE, reasonToBeginAgain.get());
         }
         List<StoreId> failed = awaitingRebuild(migrations, stores);
-        CompletableFuture<?> rolledBack = blame(stores, SetAside.Cause.TOO_LARGE, reason);
+        CompletableFuture<?> rolledBack = blame(stores, cause, reason);
         return failed.isEmpty()
                 ? rolledBack
                 : rolledBack.thenComposeAsync(
-                        _ -> setAside(failed, SetAside.Cause.TOO_LARGE, "it cannot be built again: " + reason),
-                        term.loop());
+                        _ -> setAside(failed, cause, "it cannot be built again: " + reason), term.loop());
     }
 
     private static boolean canGoOnInBulk(List<RunningMigration> migrations) {
@@ -298,12 +302,12 @@ final class EpochFailureHandler {
                                 .noneMatch(group -> group.stores().contains(store)),
                 this::isBuilt);
         if (!culprits.isEmpty()) {
-            String reason = SetAside.KILLED_NODES;
+            String reason = "nodes ran out of memory twice while computing it";
             List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();
             term.afterwards(
                     built.isEmpty()
                             ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason)
-                            : cannotGoOn(built, reason, Optional.empty()),
+                            : cannotGoOn(built, SetAside.Cause.KILLED_NODES, reason, Optional.empty()),
                     () -> {});
         }
     }
@@ -330,7 +334,7 @@ final class EpochFailureHandler {
                         .map(TableChange::name)
                         .toList();
         var suspected = new HashSet<>(Downstream.neededOnlyBy(List.of(), live));
-        reports.values().forEach(report -> report.interruptedIn().ifPresent(suspected::addAll));
+        reports.values().forEach(report -> suspected.addAll(report.interruptedIn()));
         term.ledger().setAside().all().forEach(group -> group.stores().forEach(suspected::remove));
         return Downstream.neededOnlyBy(replaced, live).stream()
                 .filter(suspected::contains)
@@ -406,15 +410,9 @@ final class EpochFailureHandler {
     private Step giveWay(RunningMigration current, List<StoreId> stores, SetAside.Cause cause, String reason) {
         long id = current.migration().id();
         long now = term.loop().wallMillis();
-        return cause == SetAside.Cause.HEAVY_WRITE && canBeginAgain(current)
+        return cause == SetAside.Cause.HEAVY_WRITE && current.canBeRequeued()
                 ? new Step.Requeue(id, "it begins again, because " + reason, now)
                 : new Step.RollBack(id, couldNotBuild(stores, current.plan(), reason), now);
-    }
-
-    private boolean canBeginAgain(RunningMigration current) {
-        return current.canBeRequeued()
-                && term.tooNew(new Step.Requeue(current.migration().id(), "", 0))
-                        .isEmpty();
     }
 
     /** The migrations that build or hold anything that depends on these stores. */

@@ -4,11 +4,11 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.build.DiskSpillFile;
 import dev.shunt.ledger.Claim;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Downstream;
+import dev.shunt.storage.DiskShortage;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,8 +40,6 @@ final class FullDisks {
     /** A failure this long ago says nothing about a build that has got further since. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(1);
 
-    private static final String NO_SPACE = "No space left";
-
     /** A migration's last failure for lack of room, what it had saved by then, and whether it was the second in a row. */
     private record Failure(Duration at, long savedBytes, boolean repeated) {}
 
@@ -70,9 +68,9 @@ final class FullDisks {
         return term.loop().now().compareTo(pausedUntil) < 0;
     }
 
-    void generationEnded(String reason) {
+    void generationEnded(DiskShortage shortage) {
         boolean hasRoom = roster.reports().keySet().stream().allMatch(node -> freeBytes(node) >= SOME_ROOM_BYTES);
-        boolean lackedRoom = reason.contains(DiskSpillFile.DISK_FULL) || (reason.contains(NO_SPACE) && hasRoom);
+        boolean lackedRoom = shortage == DiskShortage.RESERVE_REACHED || hasRoom;
         if (lackedRoom && !isInPause() && !term.state().journal().filling().isEmpty()) {
             pausedUntil = term.loop().now().plus(PAUSE);
             unfinished().forEach(this::noteFailure);

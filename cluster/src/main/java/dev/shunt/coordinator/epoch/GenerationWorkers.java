@@ -7,6 +7,7 @@ import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.EpochFailure;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.storage.DiskShortage;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.SqlException;
@@ -31,6 +32,7 @@ final class GenerationWorkers {
     private final FailingDisks disks;
     private Optional<String> failure = Optional.empty();
     private Optional<EpochFailure> epochFailure = Optional.empty();
+    private Optional<DiskShortage> diskShortage = Optional.empty();
     private boolean lackedNodes;
 
     GenerationWorkers(LeaderTerm term, Roster roster, FailingDisks disks, Generation generation) {
@@ -103,6 +105,11 @@ final class GenerationWorkers {
         return lackedNodes;
     }
 
+    /** Present if it ended for want of room on a member's disk. */
+    Optional<DiskShortage> diskShortage() {
+        return diskShortage;
+    }
+
     /** Has each member run an epoch. One that reports a failure ends the generation at once, as the others wait for it. */
     void run(BiFunction<NodeId, ToWorker.Fence, ToWorker.RunEpoch> request, Consumer<List<ToWorker.EpochReport>> then) {
         var calls = new ArrayList<CompletableFuture<ToWorker.EpochReport>>();
@@ -120,7 +127,12 @@ final class GenerationWorkers {
     private void noteFailure(ToWorker.EpochReport report) {
         report.failure().ifPresent(reported -> {
             epochFailure = epochFailure.or(report::failure);
-            fail(reported.error().orElse("an epoch had too much to do"));
+            fail(
+                    switch (reported) {
+                        case EpochFailure.Overrun overrun ->
+                            overrun.whyIndivisible().orElse("an epoch had too much to do");
+                        case EpochFailure.Thrown thrown -> thrown.exception();
+                    });
         });
     }
 
@@ -155,6 +167,9 @@ final class GenerationWorkers {
                     }
                 },
                 cause -> {
+                    if (failure.isEmpty()) {
+                        diskShortage = DiskShortage.of(cause);
+                    }
                     lackedNodes |= failure.isEmpty()
                             && cause instanceof SqlException refusal
                             && refusal.state() == SqlState.CLUSTER_UNAVAILABLE;

@@ -166,8 +166,7 @@ public final class Generations {
      */
     private boolean mayRepeatALostGeneration() {
         return term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
-                && term.state().generation().number() < term.number()
-                && term.tooNew(new Step.SkipGenerations(term.number())).isEmpty();
+                && term.state().generation().number() < term.number();
     }
 
     private void skipGenerations() {
@@ -199,7 +198,7 @@ public final class Generations {
         LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
                 .log("abandoning generation {}: {}", workers.generation().number(), reason);
         workers.fail(reason);
-        fullDisks.generationEnded(reason);
+        workers.diskShortage().ifPresent(fullDisks::generationEnded);
         running = Optional.empty();
         wantsToMove = false;
         starting = true;

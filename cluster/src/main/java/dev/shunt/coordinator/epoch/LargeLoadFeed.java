@@ -74,7 +74,6 @@ final class LargeLoadFeed {
             fedFrom = from;
             pace.loads().largeLoadBegins();
         }
-        var exact = new Step.AdvanceLoad(pace.loads().partRows(), Optional.of(true));
-        return term.tooNew(exact).isEmpty() ? exact : new Step.AdvanceLoad(exact.rows());
+        return new Step.AdvanceLoad(pace.loads().partRows());
     }
 }

@@ -17,11 +17,9 @@ final class LostRows {
     /** How far the scans have come in this term's generations, whether or not a checkpoint has them. */
     static final class Marks {
         private final Map<ScanId, Long> byScan = new HashMap<>();
-        private final Map<Integer, Long> byFill = new HashMap<>();
 
         void keepOnly(Set<Integer> fills) {
             byScan.keySet().removeIf(scan -> !fills.contains(scan.fill()));
-            byFill.keySet().retainAll(fills);
         }
     }
 
@@ -29,7 +27,6 @@ final class LostRows {
     private final FillProgress recorded;
     private final Set<ScanId> seen = new HashSet<>();
     private final Map<Integer, Long> owedByFill = new HashMap<>();
-    private final Map<Integer, Long> scannedByFill = new HashMap<>();
 
     LostRows(Marks marks, FillProgress recorded) {
         this.marks = marks;
@@ -57,20 +54,12 @@ final class LostRows {
     Map<Integer, Long> among(Map<Integer, Long> scanned) {
         var again = new TreeMap<Integer, Long>();
         scanned.forEach((fill, rows) -> {
-            long owed = seen.isEmpty() ? owedWithoutRanges(fill, rows) : owedByFill.getOrDefault(fill, 0L);
+            long owed = owedByFill.getOrDefault(fill, 0L);
             if (owed > 0) {
                 again.put(fill, Math.min(rows, owed));
                 owedByFill.put(fill, owed - again.get(fill));
             }
         });
         return again;
-    }
-
-    /** Before feature level 2 no position is reported, and every scan starts from nothing. */
-    private long owedWithoutRanges(int fill, long rows) {
-        long lost = Math.max(recorded.rowsScannedOnce(fill), marks.byFill.getOrDefault(fill, 0L));
-        long after = scannedByFill.merge(fill, rows, Long::sum);
-        marks.byFill.merge(fill, after, Math::max);
-        return lost - (after - rows);
     }
 }

@@ -8,7 +8,6 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
-import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
@@ -60,14 +59,12 @@ public final class Admissions {
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
-    private static final int LEVEL_THAT_COUNTS_KEYS = 3;
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
     private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
     private final LeaderTerm term;
     private final Surveyor surveyor;
-    private final SemanticsKeeper semantics;
     private final Planner planner;
     private final RequestPlanner requests;
     private final Executor background;
@@ -115,10 +112,8 @@ public final class Admissions {
         }
     }
 
-    public Admissions(
-            LeaderTerm term, SemanticsKeeper semantics, Surveyor surveyor, Planner planner, Executor background) {
+    public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
-        this.semantics = semantics;
         this.surveyor = surveyor;
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
@@ -258,11 +253,7 @@ public final class Admissions {
             Function<PlannedChange, List<Blocker>> blockers,
             PlannedChange planned) {
         Plan plan = planned.plan();
-        Optional<String> tooNew = term.tooNew(plan)
-                .or(() -> FirstClock.refusal(planned, request.options().hold(), journal.live(), term.shape()))
-                .or(() -> planned.edits().isEmpty() || beginsAgain(journal, request)
-                        ? Optional.empty()
-                        : semantics.refusal(plan, journal.live()));
+        Optional<String> tooNew = term.tooNew(plan);
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, tooNew.get()));
         }
@@ -470,10 +461,7 @@ public final class Admissions {
     private CompletableFuture<Ruling> ruleOn(
             Surveyor.Survey survey, Candidate candidate, Look look, Duration deadline) {
         Ruling ruling = rule(candidate, survey.observations());
-        if (ruling.scansWanted.isEmpty()
-                || look == Look.GLANCE
-                || !survey.complete()
-                || term.shape().featureLevel() < LEVEL_THAT_COUNTS_KEYS) {
+        if (ruling.scansWanted.isEmpty() || look == Look.GLANCE || !survey.complete()) {
             return CompletableFuture.completedFuture(ruling);
         }
         return CompletableFuture.completedFuture(ruling.scansWanted)

@@ -84,7 +84,7 @@ public final class Migrations {
                 .running(migration)
                 .filter(running -> running.phase() == Phase.HELD)
                 .map(RunningMigration::migration);
-        if (held.isEmpty() || term.ledger().isAheadOfOlderNodes()) {
+        if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
         if (!request.after().map(fence::admits).orElse(true)) {
@@ -94,7 +94,6 @@ public final class Migrations {
         // During a large load the frontier stands still, and only twins show what has been written since.
         List<RowFailure> failures = term.ledger()
                 .interim()
-                .filter(epoch -> epoch.twins().isPresent())
                 .map(Interim::publication)
                 .orElseGet(() -> term.state().published())
                 .failures();
@@ -115,7 +114,7 @@ public final class Migrations {
         Journal journal = term.state().journal();
         log.follow(journal);
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
-        if (!swapping && journal.swapping().isEmpty() && !term.ledger().isAheadOfOlderNodes()) {
+        if (!swapping && journal.swapping().isEmpty()) {
             journal.running().stream()
                     .filter(running ->
                             running.readyToSwap() && !running.migration().hold())

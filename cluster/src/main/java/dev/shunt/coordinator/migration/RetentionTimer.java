@@ -38,7 +38,6 @@ public final class RetentionTimer {
         if (!releasing
                 && live.retainsPrior()
                 && journal.swapping().isEmpty()
-                && !term.ledger().isAheadOfOlderNodes()
                 && !running.equals(releasedBeside)
                 && term.loop().since(liveSince).toMillis() >= live.retainMillis()) {
             releasing = true;

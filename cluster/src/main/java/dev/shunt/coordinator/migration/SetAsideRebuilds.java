@@ -18,7 +18,6 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
-import dev.shunt.planner.GraphVersion;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -102,8 +101,7 @@ public final class SetAsideRebuilds {
         Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
-        boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp)
-                || isAnyWithheld(journal.live(), setAside);
+        boolean readersWait = setAside.withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp);
         own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal, readersWait));
         madeWay.removeIf(
                 id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
@@ -121,14 +119,6 @@ public final class SetAsideRebuilds {
         } else if (serving && isDue(setAside.all())) {
             begin(journal, setAside.nextToBuild(journal));
         }
-    }
-
-    /** Nobody waits for one that has failed. */
-    private boolean isAnyWithheld(GraphVersion live, SetAsides setAside) {
-        return semantics.doubtful().stream()
-                .anyMatch(view -> view.isIn(live)
-                        && SetAside.firstFor(view.name(), live.catalog(), setAside.all())
-                                .isEmpty());
     }
 
     /** With no edits, it keeps whatever goes live while it is planned or queued. */
@@ -160,7 +150,6 @@ public final class SetAsideRebuilds {
                 && running.canBeRequeued()
                 && !migration.claim().changesSameViewsAs(own.claim())
                 && !madeWay.contains(migration.id())
-                && term.tooNew(new Step.Requeue(migration.id(), "", 0)).isEmpty()
                 && slack.allows(migration, own);
     }
 
@@ -170,10 +159,9 @@ public final class SetAsideRebuilds {
         madeWay.add(id);
         long now = term.loop().wallMillis();
         String reason = "views that were set aside had to be built first";
-        Step step = new Step.Requeue(id, "it begins again, because " + reason, now);
-        if (!other.canBeRequeued() || term.tooNew(step).isPresent()) {
-            step = new Step.RollBack(id, reason + "; apply it again", now);
-        }
+        Step step = other.canBeRequeued()
+                ? new Step.Requeue(id, "it begins again, because " + reason, now)
+                : new Step.RollBack(id, reason + "; apply it again", now);
         requestsUnderWay++;
         term.afterwards(term.append(step), () -> requestsUnderWay--);
     }
@@ -229,7 +217,9 @@ public final class SetAsideRebuilds {
         Duration pause = (catchingUp ? FIRST_PAUSE : FIRST_PAUSE_AFTER_FAILURE)
                 .multipliedBy(1L << Math.min(attempts, MOST_DOUBLINGS));
         return term.loop().since(idleSince).compareTo(pause) >= 0
-                && (catchingUp || (!triedAt.covers(published) && groups.stream().noneMatch(SetAside::isDangerous)));
+                && (catchingUp
+                        || (!triedAt.covers(published)
+                                && groups.stream().noneMatch(group -> group.cause() == SetAside.Cause.KILLED_NODES)));
     }
 
     private void begin(Journal journal, List<SetAside> groups) {
@@ -254,7 +244,7 @@ public final class SetAsideRebuilds {
                 });
     }
 
-    static String gistOf(Problem refusal) {
+    private static String gistOf(Problem refusal) {
         return refusal.message().lines().limit(2).map(String::strip).collect(Collectors.joining(" "));
     }
 

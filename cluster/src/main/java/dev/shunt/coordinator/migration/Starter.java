@@ -30,8 +30,6 @@ public final class Starter {
         record Unfit(String why) implements Result {}
     }
 
-    private static final int LEVEL_WITH_OPTIONS = 2;
-
     private final LeaderTerm term;
 
     /** Completes, and never fails, once all that were overtaken have had their turn. */
@@ -103,7 +101,7 @@ public final class Starter {
                                 .flatMap(restart -> restart.windowLeft(
                                         nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
-                Optional.of(request.options()).filter(_ -> term.shape().featureLevel() >= LEVEL_WITH_OPTIONS));
+                request.options());
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 

@@ -121,11 +121,11 @@ public final class Prober {
                 relieved());
     }
 
-    private Optional<SortedSet<NodeId>> relieved() {
+    private SortedSet<NodeId> relieved() {
         var relieved = new TreeSet<>(term.shape().nodes());
         relieved.removeIf(node -> (!roster.isSlow(node) && roster.reports().containsKey(node))
                 || term.state().generation().leaders().contains(node));
-        return relieved.isEmpty() || term.shape().featureLevel() < 2 ? Optional.empty() : Optional.of(relieved);
+        return relieved;
     }
 
     /** The last replica is the least likely to be busy leading. */

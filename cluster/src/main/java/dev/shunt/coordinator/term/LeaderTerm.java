@@ -103,7 +103,7 @@ public final class LeaderTerm {
                 ? Optional.empty()
                 : Feature.newerThan(level, value)
                         .map(feature -> ("%s needs feature level %d, and the cluster is at %d. Nothing was changed."
-                                        + " Once all nodes run the new release, run shunt upgrade --finish.")
+                                        + " Start all nodes with the new release, and end any hold with shunt upgrade --finish.")
                                 .formatted(feature.name(), feature.level(), level));
     }
 

@@ -1,7 +1,6 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.change.Budget;
-import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
@@ -59,7 +58,7 @@ final class EndingMigrations {
         Migration migration = running.migration();
         return migration
                 .options()
-                .flatMap(PlanOptions::budget)
+                .budget()
                 .flatMap(Budget::windowMillis)
                 .or(migration::windowMillis)
                 .map(window ->

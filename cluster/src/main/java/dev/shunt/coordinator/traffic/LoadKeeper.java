@@ -4,7 +4,6 @@ import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
-import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
@@ -93,10 +92,7 @@ public final class LoadKeeper {
         if (!canReserve(request)) {
             return CompletableFuture.completedFuture(false);
         }
-        return term.append(new Step.ReserveLoad(
-                        request.load(),
-                        request.bounds(),
-                        Optional.of(true).filter(_ -> term.shape().featureLevel() >= Twins.FEATURE_LEVEL)))
+        return term.append(new Step.ReserveLoad(request.load(), request.bounds()))
                 .handle((verdict, failure) -> {
                     if (failure != null) {
                         throw LeaderTerm.notCoordinator();

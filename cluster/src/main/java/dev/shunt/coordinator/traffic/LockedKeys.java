@@ -2,18 +2,15 @@ package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.ledger.LoadLocks;
 import dev.shunt.ledger.Step;
 import dev.shunt.load.KeyHashes;
-import dev.shunt.load.KeyReader;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -87,20 +84,10 @@ public final class LockedKeys {
         if (contested.filter(hashes -> areFree(hashes, held)).isPresent()) {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
         }
-        Optional<List<Long>> overwritten = contested
-                .filter(_ -> givesWay(held) && part.load().isEmpty())
-                .flatMap(_ -> overwrittenIn(blocks.get(), held));
-        if (overwritten.isPresent()) {
-            return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load(), overwritten)));
-        }
+
         waiting.add(part.transaction());
         turnFrom = Optional.of(term.loop().now());
         return Optional.empty();
-    }
-
-    /** A load that an earlier build began may say so at any level. */
-    private boolean givesWay(LoadLocks held) {
-        return held.givesWay() && term.shape().featureLevel() >= LoadLocks.LEVEL_THAT_GIVES_WAY;
     }
 
     /** The ledger's locks, to which {@link #among} keeps until the next review. */
@@ -111,8 +98,7 @@ public final class LockedKeys {
 
     /** Those of these keys that are locked, or may be. */
     long[] among(KeyBounds bounds, long[] hashes) {
-        long[] locked = locks.filter(
-                        held -> !givesWay(held) && held.bounds().stream().anyMatch(bounds::overlaps))
+        long[] locked = locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps))
                 .map(held -> Arrays.stream(hashes)
                         .filter(hash -> held.rows().isEmpty() || !areFree(new long[] {hash}, held))
                         .toArray())
@@ -133,25 +119,6 @@ public final class LockedKeys {
         return keys.of(held)
                 .filter(locked -> Arrays.stream(hashes).noneMatch(locked::contains))
                 .isPresent();
-    }
-
-    /** The hashes of the keys that the load writes too. Empty until that is known, and if a key only shares a hash with one. */
-    private Optional<List<Long>> overwrittenIn(List<ChangeBlock> blocks, LoadLocks held) {
-        return keys.of(held).flatMap(locked -> {
-            var found = new ArrayList<RowChange>();
-            blocks.forEach(block -> block.forEach(change -> {
-                if (locked.contains(hashOf(change))) {
-                    found.add(change);
-                }
-            }));
-            return digests.of(held)
-                    .filter(exact -> found.stream().mapToLong(KeyReader::digest).allMatch(exact::contains))
-                    .map(_ -> found.stream().map(LockedKeys::hashOf).toList());
-        });
-    }
-
-    private static long hashOf(RowChange change) {
-        return WritePart.keyHash(change.table(), change.key());
     }
 
     /** One hash of each of the load's keys, read when it is first asked for. */

@@ -58,10 +58,9 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                 .orElseGet(() -> term.state().checkpoint().point());
         CommitPoint upTo = term.ledger().committed();
         List<Portion> all = term.ledger()
-                .portionsAfter(from, request.bounds())
+                .portionsAfter(from)
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
-        Optional<StoreId> twin = term.ledger().twinOf(request.bounds().table());
         // The log moves on meanwhile.
         if (term.hasEnded() || !locks.equals(term.ledger().locks())) {
             return later(request);
@@ -78,7 +77,7 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                         locks.filter(held -> held.load() == file.name().load()).isPresent());
         return term.inBackground(() -> new Pending(
                 frontier,
-                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, twin, copies),
+                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, copies),
                 upTo,
                 table,
                 contested));
@@ -97,9 +96,7 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
         return answer;
     }
 
-    /** Changes that go to the {@code twin} alone count too. Their keys are the load's, which get no others meanwhile. */
-    private static List<Portion> narrowed(
-            List<Portion> all, FindPending request, Optional<StoreId> twin, FileCopies copies) {
+    private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {
         StoreId table = request.bounds().table();
         var wanted = new LongOpenHashSet(request.hashes());
         var kept = new ArrayList<Portion>();
@@ -112,7 +109,6 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, Lo
                 }
             };
             portion.changes().forEachKey(table, keepIfWanted);
-            twin.ifPresent(id -> portion.changes().forEachKey(id, keepIfWanted));
             // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
             if (!portion.files().isEmpty()) {
                 kept.add(new Portion(

@@ -31,15 +31,13 @@ public final class ReadPoints {
 
     private final LeaderTerm term;
     private final Generations generations;
-    private final WithheldViews withheld;
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
     private boolean confirming;
     private Optional<CommitPoint> loadWasAt = Optional.empty();
     private Duration loadMovedAt = Duration.ZERO;
 
-    public ReadPoints(LeaderTerm term, Generations generations, WithheldViews withheld) {
-        this.withheld = withheld;
+    public ReadPoints(LeaderTerm term, Generations generations) {
         this.term = term;
         this.generations = generations;
     }
@@ -93,7 +91,7 @@ public final class ReadPoints {
         Optional<Frontier> whole = Optional.of(state.published())
                 .filter(published -> isOfThisGeneration(published, state))
                 .map(published -> new Frontier(
-                        forReads(published, state), state.generation().leaders()));
+                        withoutEndedHolds(published, state), state.generation().leaders()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state) : whole;
@@ -114,16 +112,7 @@ public final class ReadPoints {
         return Optional.of(now)
                 .filter(_ -> isOfThisGeneration(now, state)
                         && now.version() >= state.published().version())
-                .map(_ -> new Frontier(
-                        forReads(now, state),
-                        state.generation().leaders(),
-                        Optional.of(interim),
-                        before.map(earlier -> forReads(earlier, state))));
-    }
-
-    private Publication forReads(Publication publication, ClusterState state) {
-        Publication current = withoutEndedHolds(publication, state);
-        return current.withholding(withheld.at(current));
+                .map(_ -> new Frontier(now, state.generation().leaders(), Optional.of(interim), before));
     }
 
     /** Nobody could get the layout of a hold that has ended, and reads must not have to wait for the next epoch. */

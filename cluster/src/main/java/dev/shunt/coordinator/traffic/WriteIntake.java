@@ -8,7 +8,6 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
-import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
@@ -290,9 +289,7 @@ public final class WriteIntake {
                         || waitsForAMigration(large.get()))) {
             return true;
         }
-        long slackRows = Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
-        return term.ledger()
-                .holdsBack(part, largeRows(part), slackRows, term.limits().backlogBytes() / 2);
+        return term.ledger().holdsBack(part, largeRows(part));
     }
 
     /** Most loads that are large only because none like them has been timed are over in a moment. */
@@ -370,13 +367,7 @@ public final class WriteIntake {
             filedRowsInFlight -= filedRows;
         };
         term.await(
-                term.append(new Entry(
-                                term.number(),
-                                new Step.AcceptWrites(
-                                        parts,
-                                        largeRows(parts.getFirst()),
-                                        Optional.of(cleared)
-                                                .filter(_ -> term.shape().featureLevel() >= Twins.FEATURE_LEVEL)))
+                term.append(new Entry(term.number(), new Step.AcceptWrites(parts, largeRows(parts.getFirst()), cleared))
                         .encode()),
                 verdict -> {
                     landed.run();

@@ -143,9 +143,7 @@ final class Machine extends BaseStateMachine {
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
     private void snapshotIfDue(LogEntryProto applied) {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-        if (writing.isDone()
-                && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)
-                && applier.allowsSnapshot()) {
+        if (writing.isDone() && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)) {
             bytesSinceSnapshot = 0;
             var last = new LogPosition(applied.getTerm(), applied.getIndex());
             LogEntryProto votersThen = voters.orElseThrow();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
@@ -57,7 +58,7 @@ class CrowdingTest {
                 10 * GB,
                 itsWindow,
                 0,
-                Optional.empty());
+                new PlanOptions(false, false, false, Optional.empty()));
         var running = new RunningMigration(other, false, FillProgress.none(1), 0, Optional.empty(), Optional.empty());
         var budget = new Budget(ownWindow, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         return new Crowding(List.of(running), own, budget, 15 * GB, 0)

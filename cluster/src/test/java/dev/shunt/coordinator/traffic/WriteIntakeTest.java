@@ -11,6 +11,7 @@ import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.value.Since;
@@ -19,21 +20,22 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class WriteIntakeTest {
-    @Since(2)
+    @Since(Format.FIRST_FEATURE_LEVEL)
     private record Novelty() {}
 
     @Test
     @SuppressWarnings("unchecked") // No part of a write is that new yet, so one stands in for its source offset.
     void aWriteThatIsTooNewForTheClusterIsRefusedBeforeItJoinsABatch() {
-        var atFirstLevel = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
+        var behind = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1)
+                .atFeatureLevel(Format.FIRST_FEATURE_LEVEL - 1);
         Ledger ledger = new CoordinatorService(null).ledger();
         var term = new LeaderTerm(
-                1, new Surroundings(null, null, null, ledger, atFirstLevel, null, null, null, null, null), () -> {});
+                1, new Surroundings(null, null, null, ledger, behind, null, null, null, null, null), () -> {});
         var novel = (Optional<SourceOffset>) (Optional<?>) Optional.of(new Novelty());
         var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
         var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));
 
         assertThat(new WriteIntake(term, null, null, null).submit(part).exceptionNow())
-                .hasMessageContaining("Novelty needs feature level 2");
+                .hasMessageContaining("Novelty needs feature level " + Format.FIRST_FEATURE_LEVEL);
     }
 }

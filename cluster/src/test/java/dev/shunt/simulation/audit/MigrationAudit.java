@@ -113,7 +113,7 @@ public final class MigrationAudit implements Observer {
     /** What another release has computed is set aside, and a migration that builds on it begins again. */
     public void expectOtherSemantics() {
         expectsOtherSemantics = true;
-        expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        expectSetAside(SetAside.Cause.OTHER_SEMANTICS);
     }
 
     public void promoting(long migration) {

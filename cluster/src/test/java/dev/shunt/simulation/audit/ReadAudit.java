@@ -83,17 +83,6 @@ public final class ReadAudit {
         });
     }
 
-    /** The rows are of an interim epoch, and are said to be the same as before its load. */
-    public void unchangedSince(Publication before, String relation, List<List<Integer>> rows) {
-        world.count("read: unchanged during a large load");
-        scanned(
-                before,
-                Optional.empty(),
-                before.freeze().filter(frozen -> frozen.views().contains(relation)),
-                relation,
-                rows);
-    }
-
     private List<List<Integer>> expectedRows(Publication publication, String relation, Tables base) {
         String heldSchema = Catalog.held("");
         if (!relation.startsWith(heldSchema)) {

@@ -118,14 +118,14 @@ public final class WriteAudit implements Observer {
     public void committed(Commit commit) {
         published(commit.after().published().point());
         if (commit.entry().step() instanceof Step.PublishInterim(Interim interim, var _)
-                && commit.verdict().applied()
-                && interim.twins().isPresent()) {
+                && commit.verdict().applied()) {
             publishedTwins(interim.from(), interim.publication().point());
         }
         if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts, long largeRows, var cleared)
                 && commit.verdict().applied()) {
-            cleared.filter(some -> !some.isEmpty())
-                    .ifPresent(_ -> world.count("write: between the keys of a large load"));
+            if (!cleared.isEmpty()) {
+                world.count("write: between the keys of a large load");
+            }
             for (int i = 0; i < parts.size(); i++) {
                 switch (commit.verdict().writes().get(i)) {
                     case WriteResult.Decided(Outcome outcome) ->

@@ -15,16 +15,12 @@ import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
-import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.simulation.audit.Audits;
 import dev.shunt.simulation.audit.ReadAudit;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
 import dev.shunt.testing.EngineRig;
-import dev.shunt.value.KeyCodec;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.ZonedTimestamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,15 +118,6 @@ public final class Client {
         return commit(puts, pieces, conditions);
     }
 
-    /** As the coordinator's node does each second, in a table that the model does not know. */
-    public CompletableFuture<Outcome> tick(Catalog.Writable ticks) {
-        Object[] row = {new ZonedTimestamp(0)};
-        var block = new ChangeBlock.Builder();
-        block.add(new RowChange(ticks.store().id(), KeyCodec.encode(row), RowCodec.encode(row)));
-        var conditions = new WritePart.Conditions(new long[] {WritePart.fingerprint(ticks)}, KeysRead.NONE);
-        return commit(List.of(), List.of(block.build()), conditions);
-    }
-
     /** Writes rows blindly, as a load of one slice. */
     public CompletableFuture<Outcome> load(Reading basis, List<Put> puts) {
         return gateway.withLoad(Integer.MAX_VALUE, upload -> {
@@ -170,11 +157,7 @@ public final class Client {
                             puts,
                             List.of(ChangeBlock.EMPTY),
                             new WritePart.Conditions(
-                                    tables,
-                                    KeysRead.NONE,
-                                    Optional.empty(),
-                                    Optional.of(manifest),
-                                    Optional.of(none))));
+                                    tables, KeysRead.NONE, Optional.empty(), Optional.of(manifest), none)));
         });
     }
 
@@ -194,9 +177,7 @@ public final class Client {
 
     private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
         Optional<Interim> interim = pinned.frontier().interim();
-        if (interim.filter(epoch -> epoch.twins().isEmpty()).isPresent()) {
-            return scanDuringLoad(pinned, chosen);
-        }
+
         interim.map(epoch -> epoch.unreadableIn(pinned.catalog()))
                 .ifPresent(names -> world.check(names.isEmpty(), "%s cannot be read during a large load", names));
         Publication publication = pinned.frontier().publication();
@@ -229,30 +210,6 @@ public final class Client {
             }
         });
         return Futures.all(scans).thenApply(_ -> reading);
-    }
-
-    /** For a load without twins. */
-    private CompletableFuture<Reading> scanDuringLoad(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
-        Frontier frontier = pinned.frontier();
-        List<String> unreadable = frontier.interim().orElseThrow().unreadableIn(pinned.catalog());
-        List<String> changed = frontier.interim().orElseThrow().changedIn(pinned.catalog());
-        world.count("read: during a large load");
-        var scans = new ArrayList<CompletableFuture<Reading>>();
-        scans.add(scan(pinned.at(frontier.publication()), chosen.and(name -> !unreadable.contains(name))));
-        frontier.beforeLoad().ifPresent(before -> {
-            world.count("read: from before a large load");
-            scans.add(scan(pinned.at(before), unreadable::contains));
-        });
-        return Futures.all(scans).thenApply(readings -> {
-            frontier.beforeLoad()
-                    .ifPresent(before -> readings.getFirst().rows.forEach((name, rows) -> {
-                        if (!changed.contains(name)
-                                && frontier.publication().freeze().isEmpty()) {
-                            audits.reads().unchangedSince(before, name, rows);
-                        }
-                    }));
-            return readings.getFirst();
-        });
     }
 
     private static List<Integer> numbers(Object[] row) {

@@ -200,10 +200,6 @@ public final class Operator {
         return run(MembershipApi.DRAIN, new MembershipApi.Drain(node.number()));
     }
 
-    public CompletableFuture<MembershipApi.UpgradeReply> finishUpgrade() {
-        return run(MembershipApi.UPGRADE, new MembershipApi.Upgrade(true));
-    }
-
     public CompletableFuture<Status> status() {
         return run(StatusApi.STATUS, Procedure.NOTHING);
     }

@@ -7,6 +7,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.World;
+import dev.shunt.storage.DiskShortage;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
@@ -191,7 +192,9 @@ public final class SimulatedTransport implements Transport {
         }
         String reason = failure.getMessage().replaceAll("\\[.*]", "").replaceAll("\\d+", "N");
         world.count("refused " + endpoint.name() + ": " + reason, self());
-        return failure instanceof SqlException ? failure : new TransportException(failure.toString());
+        return failure instanceof SqlException
+                ? failure
+                : new TransportException(failure.toString(), DiskShortage.of(failure));
     }
 
     private <T> T copy(Class<T> type, T message) {

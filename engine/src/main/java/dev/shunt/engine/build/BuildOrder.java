@@ -1,6 +1,5 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.value.Since;
 import java.util.Map;
 import java.util.Optional;
 
@@ -18,7 +17,7 @@ public record BuildOrder(
         ScanGrant scans,
         long changeRows,
         Map<Integer, Integer> surcharges,
-        @Since(2) Optional<Boolean> endsRanges) {
+        Optional<Boolean> endsRanges) {
     public static final BuildOrder NONE = new BuildOrder(BuildStatus.UNKNOWN, 0, 0, Map.of());
 
     public BuildOrder(BuildStatus agreed, ScanGrant scans, long changeRows, Map<Integer, Integer> surcharges) {

@@ -1,7 +1,6 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.engine.program.BackfillId;
-import dev.shunt.value.Since;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -22,7 +21,7 @@ public record BuildStatus(
         SortedSet<BackfillId> done,
         boolean computing,
         boolean wantsEpoch,
-        @Since(2) Optional<RangeStatus> ranges) {
+        Optional<RangeStatus> ranges) {
     public static final BuildStatus UNKNOWN =
             new BuildStatus(Collections.emptySortedSet(), Collections.emptySortedSet(), false, true);
 

@@ -1,18 +1,18 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.storage.DiskShortage;
 import dev.shunt.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** It has no name once it is open, so that not even a crash leaves it behind. */
 public final class DiskSpillFile implements SpillFile {
-    /** A node's failures reach the coordinator as text, in which it looks for this. */
-    public static final String DISK_FULL = "the disk is too full to spill to";
 
     /** A node that cannot write its log exits. */
     private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
@@ -40,7 +40,7 @@ public final class DiskSpillFile implements SpillFile {
         long start = size.getAndAdd(bytes.length);
         try {
             if (folder.toFile().getUsableSpace() < bytes.length + BYTES_LEFT_TO_THE_LOG) {
-                throw new IOException(DISK_FULL);
+                throw new ReserveReachedException();
             }
             for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
                 channel.write(buffer, start + buffer.position());
@@ -77,5 +77,19 @@ public final class DiskSpillFile implements SpillFile {
 
     private StorageException failure(IOException cause) {
         return new StorageException("Cannot spill a backfill into " + folder + ": " + cause.getMessage(), cause, false);
+    }
+
+    /** Thrown in place of a write that would take the log's room. */
+    public static final class ReserveReachedException extends IOException implements DiskShortage.Carrier {
+        private static final long serialVersionUID = 1;
+
+        public ReserveReachedException() {
+            super("the disk is too full to spill to");
+        }
+
+        @Override
+        public Optional<DiskShortage> diskShortage() {
+            return Optional.of(DiskShortage.RESERVE_REACHED);
+        }
     }
 }

@@ -100,7 +100,7 @@ public final class ShardRead implements RowCursor {
         }
     }
 
-    /** The time stands still with the rows. A freeze of an earlier release has not kept it. */
+    /** The time stands still with the rows. A freeze lacks it if the clock was set aside before. */
     private static Expression timeAt(Freeze freeze, String view, String clock, Snapshot snapshot) {
         Catalog.Readable running = snapshot.catalog().relations().get(clock);
         if (!running.stores().allMatch(freeze.images()::containsKey)) {

@@ -12,7 +12,7 @@ final class BoundSize implements Supervision.Supervisor, BindingMeter {
     /** All parts of a node share one copy of a long constant. The rest is for encoding it, and for what is made from it. */
     private static final double COPIES_OF_A_CONSTANT = 1.5;
 
-    /** So whatever edits add up to is less than a restore takes. Nodes of an earlier release do keep this many. */
+    /** So whatever edits add up to is less than a restore takes.  */
     private static final double COPIES_OF_A_NEW_CONSTANT = 4;
 
     private final LongConsumer limit;

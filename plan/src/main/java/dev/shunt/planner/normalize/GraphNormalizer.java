@@ -26,7 +26,6 @@ public final class GraphNormalizer {
     static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
-    private final boolean filtersEarly;
     private Map<Catalog.Writable, NormalRelation> tableBlocks = Map.of();
     private Map<String, Derived> derivedViews = Map.of();
 
@@ -47,19 +46,6 @@ public final class GraphNormalizer {
             }
             return definition == view.definition() && sharedGroups.agreesWith(dealings);
         }
-    }
-
-    public GraphNormalizer() {
-        this(true);
-    }
-
-    private GraphNormalizer(boolean filtersEarly) {
-        this.filtersEarly = filtersEarly;
-    }
-
-    /** Its forms have the same rows, but may fail on some that a later condition leaves out. */
-    public static GraphNormalizer withoutEarlyFilters() {
-        return new GraphNormalizer(false);
     }
 
     /** Each view must come after those that it reads. No rewrite reaches into the inputs of those {@code asWritten}. */
@@ -98,7 +84,7 @@ public final class GraphNormalizer {
             SharedGroups sharedGroups,
             boolean literal) {
         SharedGroups own = sharedGroups.forOneView();
-        NormalView view = new ViewNormalizer(definition, readable, own, literal, filtersEarly).normalize();
+        NormalView view = new ViewNormalizer(definition, readable, own, literal).normalize();
         return new Derived(
                 view,
                 isLarge(view.block()) ? sealed(view.block()) : view.block(),

@@ -39,19 +39,13 @@ final class ViewNormalizer {
     private final boolean literal;
 
     /** Whether it takes care not to fail on rows that nothing uses. */
-    private final boolean guardsFailures;
-
     private final List<Hazard> hazards = new ArrayList<>();
+
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
 
     ViewNormalizer(
-            ViewDefinition view,
-            Map<String, NormalRelation> readable,
-            SharedGroups sharedGroups,
-            boolean literal,
-            boolean guardsFailures) {
-        this.guardsFailures = guardsFailures;
+            ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups, boolean literal) {
         this.literal = literal;
         this.view = view;
         this.readable = readable;
@@ -70,7 +64,7 @@ final class ViewNormalizer {
     }
 
     private Relation withGuards(Relation query) {
-        return guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
+        return new EarlyFilters(readable).applyTo(query);
     }
 
     /** They read much of the view's query again, whose hazards are known. No store may need the pairs of a join but for them. */
@@ -114,10 +108,8 @@ final class ViewNormalizer {
             case Relation.Filter filter -> filter(draft(filter.input()), filter.condition());
             case Relation.Project project -> project(draft(project.input()), project.columns());
             case Relation.Join join
-            when guardsFailures
-                    && join.isOnDemand()
-                    && Relations.canFail(join.right())
-                    && !Facts.canFail(join.condition()) -> onDemand(join);
+            when join.isOnDemand() && Relations.canFail(join.right()) && !Facts.canFail(join.condition()) ->
+                onDemand(join);
             case Relation.Join join ->
                 join.kind() == JoinKind.INNER
                         ? filter(product(draft(join.left()), draft(join.right())), join.condition())

@@ -10,14 +10,12 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,9 +28,6 @@ import java.util.stream.Stream;
  */
 final class CountedRows {
     private static final int MOST_COMMITS = 16;
-
-    /** One more try must still fit into the ten seconds. */
-    private static final Duration LONGEST_WITHOUT_LOCKS = Duration.ofSeconds(6);
 
     /** A transaction of any size must take a bounded amount of memory, and of the log. */
     private static final long MOST_LISTED_BYTES = 4 << 20;
@@ -49,14 +44,12 @@ final class CountedRows {
     private final Database database;
     private final Cancellation cancellation;
     private final LongConsumer memory;
-    private final LongSupplier nanos;
     private final List<Count> listed = new ArrayList<>();
     private final Map<StoreId, SpilledCounts> spilled = new HashMap<>();
     private Optional<RowLocks> locks = Optional.empty();
     private long bytes;
 
-    CountedRows(Database database, Cancellation cancellation, LongConsumer memory, LongSupplier nanos) {
-        this.nanos = nanos;
+    CountedRows(Database database, Cancellation cancellation, LongConsumer memory) {
         this.database = database;
         this.cancellation = cancellation;
         this.memory = memory;
@@ -138,27 +131,15 @@ final class CountedRows {
 
     /** Gives {@link Outcome.Recount}, with nothing committed, if a count has become untrue. */
     Outcome commit(WriteBuffer buffer, List<Catalog.Writable> tables) {
-        // At feature level 1 a load can be sent only once, and an overwrite since the count would refuse it.
         boolean holds = buffer.load().isEmpty() || recountListed();
-        long began = nanos.getAsLong();
         for (int attempt = 1; holds; attempt++) {
             Outcome outcome = buffer.commit(tables, Optional.empty(), counts());
-            if (!(outcome instanceof Outcome.Recount)
-                    || attempt == MOST_COMMITS
-                    || isOutOfTime(buffer, attempt, began)) {
+            if (!(outcome instanceof Outcome.Recount) || attempt == MOST_COMMITS) {
                 return outcome;
             }
             holds = spilled.values().stream().allMatch(this::recount) && recountListed();
         }
         return new Outcome.Recount();
-    }
-
-    /** Without locks each recount waits for an epoch, in which a row that is written all the time is written again. */
-    private boolean isOutOfTime(WriteBuffer buffer, int attempt, long began) {
-        return attempt > 2
-                && buffer.load().isEmpty()
-                && locks.filter(RowLocks::areSupported).isEmpty()
-                && nanos.getAsLong() - began > LONGEST_WITHOUT_LOCKS.toNanos();
     }
 
     private Counts counts() {

@@ -80,7 +80,7 @@ public final class Transaction {
         this.cancellation = cancellation;
         this.memory = memory.open(cancellation);
         this.buffer = new WriteBuffer(database, this.memory::charge, LOAD_BYTES);
-        this.counted = new CountedRows(database, cancellation, this.memory::charge, System::nanoTime);
+        this.counted = new CountedRows(database, cancellation, this.memory::charge);
     }
 
     public Isolation isolation() {

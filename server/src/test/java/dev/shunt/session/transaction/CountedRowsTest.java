@@ -9,40 +9,29 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.session.FakeDatabase;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A counted row is written before each of ten commits, and every recount takes two seconds. */
+/** A counted row is written before each of ten commits. */
 class CountedRowsTest {
     private static final byte[] KEY = {1};
 
     private final FakeDatabase database = new FakeDatabase(ServerRig.TABLES);
     private final Store.Table table =
             database.recentCatalog().tables().get("item").store();
-    private Duration now = Duration.ZERO;
     private int rivalWrites;
 
     @Test
-    void withoutLocksItGivesUpWithinTenSeconds() {
-        database.withoutLocks();
-
-        assertThat(delete()).isEqualTo(new Outcome.Recount());
-        assertThat(now).isLessThan(Duration.ofSeconds(10));
-    }
-
-    @Test
-    void withLocksItGoesOn() {
+    void itIsCountedAgainUntilItCommits() {
         assertThat(delete()).isInstanceOf(Outcome.Committed.class);
     }
 
     private Outcome delete() {
         writeAgain();
-        var counted = new CountedRows(database, new Cancellation(), _ -> {}, () -> now.toNanos());
+        var counted = new CountedRows(database, new Cancellation(), _ -> {});
         FoundKeys found = counted.lockAndFind(table, List.of(KEY), List.of());
         counted.add(new CountedRows.Count(0, table, KEY, found.point()));
-        database.beforeLookup(() -> now = now.plusSeconds(2));
         database.beforeCommit(this::writeAgain);
         try (var buffer = new WriteBuffer(database, _ -> {}, 1 << 20)) {
             buffer.add(RowChange.delete(table.id(), KEY));

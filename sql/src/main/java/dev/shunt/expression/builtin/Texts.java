@@ -10,7 +10,6 @@ import java.util.HexFormat;
 
 /** Functions of text. Positions count code points from one, and as in the C locale only ASCII letters have case. */
 public final class Texts {
-    public static final String TOO_LONG = "requested length too large";
 
     /** Well below PostgreSQL's gigabyte, so that one row cannot exhaust a node's heap. */
     private static final int LONGEST_RESULT = 16 << 20;
@@ -233,7 +232,7 @@ public final class Texts {
 
     public static void requireLength(long length) {
         if (length > LONGEST_RESULT) {
-            throw new SqlException(SqlState.LIMIT_EXCEEDED, TOO_LONG);
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested length too large");
         }
         Supervision.reserveText(length);
     }

@@ -93,7 +93,7 @@ public final class Binding {
 
     RelationBuilder buildOn(Relation start) {
         boolean guarded = subqueries == Subqueries.GUARDED;
-        // A query stores nothing. Without guards, a view keeps the form that earlier releases gave it.
+        // A query stores nothing.
         return new RelationBuilder(
                 start,
                 guarded,

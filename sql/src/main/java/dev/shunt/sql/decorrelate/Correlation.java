@@ -7,7 +7,6 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Lists;
-import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -168,22 +167,10 @@ record Correlation(
         var all = new ArrayList<Expression>(columns);
         for (int index = 0; index < values.size(); index++) {
             if (!Facts.equalMeansSame(values.get(index))) {
-                all.add(appearanceOf(columns.get(index)));
+                all.add(Expressions.appearance(columns.get(index)));
             }
         }
         return all;
-    }
-
-    /**
-     * All values of a CHAR(n) have one length, so their text does as well as that. Releases without guards took the text, and an
-     * upgrade proves their views right by their having the unguarded form.
-     */
-    private Expression appearanceOf(Expression value) {
-        return !guardsSubqueries
-                        && value.type().kind() == Type.Kind.CHAR
-                        && value.type().precision() != Type.UNCONSTRAINED
-                ? new Expression.Call(Function.CAST, List.of(value), Type.TEXT)
-                : Expressions.appearance(value);
     }
 
     private Expression replace(Expression expression, List<Expression> replacements) {

@@ -1,0 +1,90 @@
+package dev.shunt.dataflow;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Finds the calls that two JDKs' rules for time zones may evaluate differently. In doubt, they do. */
+final class ZoneDifference {
+
+    private static final Set<Function> CASTS = EnumSet.of(Function.CAST, Function.CAST_IN_ZONE, Function.ASSIGN);
+
+    /** If the last argument of one of these is a text, it names a zone. */
+    private static final Set<Function> IN_A_ZONE = EnumSet.of(
+            Function.CAST_IN_ZONE,
+            Function.ADD_IN_ZONE,
+            Function.DATE_TRUNC,
+            Function.EXTRACT,
+            Function.TO_TIMESTAMP,
+            Function.TO_JSONB,
+            Function.SERIES_LENGTH,
+            Function.SERIES_VALUE);
+
+    private final Map<String, Long> one;
+    private final Map<String, Long> other;
+
+    /** Each is as in {@link Semantics#zones}. */
+    ZoneDifference(Map<String, Long> one, Map<String, Long> other) {
+        this.one = one;
+        this.other = other;
+    }
+
+    boolean affects(Store.Derived store) {
+        if (one.equals(other)) {
+            return false;
+        }
+        var expressions = new ArrayList<Expression>();
+        for (StoreInput input : store.inputs()) {
+            input.flow().rewrite(expression -> {
+                expressions.add(expression);
+                return expression;
+            });
+        }
+        if (store instanceof Store.Ranking ranking && ranking.window().isPresent()) {
+            var calls = ranking.window().get().calls();
+            if (calls.stream()
+                    .anyMatch(call -> call.frame() != null && isIn(call.frame().zone()))) {
+                return true;
+            }
+            calls.forEach(call -> expressions.add(call.argument()));
+        }
+        return expressions.stream().anyMatch(this::affects);
+    }
+
+    private boolean affects(Expression expression) {
+        return expression instanceof Call call
+                && (usesDisputedZone(call) || call.arguments().stream().anyMatch(this::affects));
+    }
+
+    /** A text that is read as an instant can name any zone. */
+    private boolean usesDisputedZone(Call call) {
+        Type type = call.type().kind().isArray() ? call.type().element() : call.type();
+        if (readsText(call) && type.kind() == Type.Kind.TIMESTAMPTZ) {
+            return true;
+        }
+        return IN_A_ZONE.contains(call.function())
+                && call.arguments().getLast().type().kind().textual()
+                && (!(call.arguments().getLast() instanceof Constant(String name, Type _)) || isIn(name));
+    }
+
+    private boolean isIn(String zone) {
+        String region = Zone.regionOf(zone);
+        return !Objects.equals(one.get(region), other.get(region));
+    }
+
+    private static boolean readsText(Call call) {
+        if (!CASTS.contains(call.function())) {
+            return false;
+        }
+        Type.Kind from = call.argument(0).type().kind();
+        return (from.isArray() ? from.element() : from).textual();
+    }
+}
