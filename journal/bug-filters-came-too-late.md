@@ -115,6 +115,8 @@ In `JoinsOnKeysTest`, `norForTheGuardOfASubqueryBesideAJoinByAnInequality` and `
 In `FailingRowsTest`, `aJoinByAnInequalityGuardsASubquery`, `aCommaJoinGuardsALateralSubqueryWithALimit` and `anInequalityGuardsANestedSubquery` are expected to fail again.
 
 ## What is left
+These were later settled by [a rule](which-rows-may-fail.md), which replaced the tests that were expected to fail.
+
 Judged by their form, seven of those 14 are an `EXISTS` of which PostgreSQL makes a join, and there [its plan decides](bug-one-failure-hid-another.md#where-the-two-still-differ). In four it takes the conditions of a `WHERE`,
 or a condition and a join, in another order. The rest are among these kinds, each of which has a test that is expected to fail:
 - **No equality.** The groups and further subqueries of a subquery that is tied only by `<`, by a key that can fail itself, or by a column that is not its window's partition.

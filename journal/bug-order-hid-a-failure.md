@@ -1,5 +1,7 @@
 # S5: a view answered although a key of its order failed
 
+These checks have since been [deleted](which-rows-may-fail.md).
+
 **How it showed.** `SELECT id FROM events ORDER BY ref::int` answered as a view, where PostgreSQL fails on a `ref` that is no number. So did one with a `LIMIT` and a failing key of the time alone.
 The [drawn views](bug-one-failure-hid-another.md#where-the-two-still-differ) that tested the guards of subqueries found it.
 

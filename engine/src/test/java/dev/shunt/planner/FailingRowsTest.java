@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
@@ -20,14 +22,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A view fails where PostgreSQL does, and only there. */
+/** A view fails if its rows depend on a failure, and answers where all of PostgreSQL's plans do. */
 class FailingRowsTest {
     private static final String TABLES = """
 CREATE TABLE events (id INT PRIMARY KEY, kind TEXT, ref TEXT, due TEXT, opened DATE, payload JSONB);
@@ -45,6 +48,8 @@ INSERT INTO orders VALUES (7, 1, '1');
 INSERT INTO customers VALUES (1, 'Bern'), (2, 'Buchs');
 INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'AG');
 """;
+
+    private static final String VIEW = "CREATE MATERIALIZED VIEW v AS ";
 
     private static final String REGION = "(SELECT region FROM cities WHERE name = c.city)";
 
@@ -335,15 +340,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "S10: a formula of the time does not guard what can fail in a subquery's WHERE",
-            withExceptions = SqlException.class)
-    void aFormulaOfTheTimeGuardsTheConditionOfASubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing(
-                "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN (SELECT count(*) FROM events WHERE ref::int > 0) END FROM events");
-    }
-
     /** No event has a number for its {@code ref}, and the subqueries see to it that none is cast. */
     @ParameterizedTest
     @ValueSource(
@@ -372,58 +368,12 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                 "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer) FROM orders o");
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "S10: of many subqueries that guard each other, the last are not kept from rows that the others decide",
-            withExceptions = SqlException.class)
-    void theLastOfManyBranchesFailsNothing() throws SQLException {
-        String others = IntStream.range(0, 7)
-                .mapToObj(
-                        " WHEN (SELECT sum(code::int + %d) FROM orders WHERE customer = o.customer) = 7 THEN 0"
-                                ::formatted)
-                .collect(Collectors.joining());
-        rowsThatAreLeftOutFailNothing("SELECT CASE" + others + " ELSE " + BAD_SUM + " END FROM orders o");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S10: an inequality does not keep a subquery's rows from asking for a further subquery",
-            withExceptions = SqlException.class)
-    void anInequalityGuardsANestedSubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing(
-                "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S10: after a comma, all rows of a table ask for a LATERAL subquery that is no aggregate",
-            withExceptions = SqlException.class)
-    void aCommaJoinGuardsALateralSubqueryWithALimit() throws SQLException {
-        rowsThatAreLeftOutFailNothing(
-                "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S10: tables that only an inequality joins ask for a subquery as soon as each has a row",
-            withExceptions = SqlException.class)
-    void aJoinByAnInequalityGuardsASubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing("SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id");
-    }
-
-    @Test
-    void anOrderByTheTimeAloneCanFail() throws SQLException {
-        aFailureIsNotTakenForNull(
-                "SELECT id FROM events ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1");
-    }
-
     /** Each answers at first, and fails once an order has this id and the second customer. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id <= o.customer AND p.code::int = o.customer) FROM orders o",
-                "SELECT e.id FROM events e JOIN orders o ON o.customer = e.id ORDER BY ref::int"
+                "SELECT e.id FROM events e JOIN orders o ON o.customer = e.id ORDER BY ref::int LIMIT 5"
             })
     void aGuardLetsThroughTheRowThatIsUsed(String query) throws SQLException {
         try (Connection postgres = loaded();
@@ -437,48 +387,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
             rig.mirror("UPDATE events SET ref = '7'");
             assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "S10: a correlation outside a query in FROM guards its subqueries only by the columns that they read",
-            withExceptions = SqlException.class)
-    void aCorrelationOnAnotherColumnGuardsANestedSubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing("SELECT (SELECT sum(n) FROM " + BEFORE_A_LATERAL
-                + " WHERE q.city = t.name) FROM cities t WHERE region = 'BE'");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S10: an inequality does not guard a further subquery from a query that is itself nested",
-            withExceptions = SqlException.class)
-    void anInequalityGuardsASubqueryThreeLevelsDown() throws SQLException {
-        rowsThatAreLeftOutFailNothing("SELECT (SELECT sum((SELECT sum(c.id + " + BAD_SUM
-                + ") FROM customers c WHERE c.id > o.id)) FROM orders o WHERE o.customer = t.id) FROM cities t");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S10: after a comma, a join that can fail does not guard a LATERAL subquery that is no aggregate",
-            withExceptions = SqlException.class)
-    void aCommaJoinOnAFormulaGuardsALateralSubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing(
-                "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.id - 6");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT id FROM events ORDER BY ref::int",
-                "SELECT kind FROM events GROUP BY kind, ref ORDER BY kind, 10 / (count(*) - 1)",
-                "SELECT id FROM events e ORDER BY (SELECT region FROM cities WHERE id >= e.id)",
-                "SELECT id FROM (SELECT id, kind FROM events ORDER BY ref::int) q WHERE kind <> 'cart'",
-                "SELECT id FROM events WHERE opened < now() ORDER BY ref::int",
-                "SELECT id FROM events ORDER BY ref::int + extract(epoch FROM now())"
-            })
-    void anOrderWithoutALimitCanFail(String query) throws SQLException {
-        aFailureIsNotTakenForNull(query);
     }
 
     @ParameterizedTest
@@ -497,55 +405,6 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
     }
 
     @Test
-    void anOrderOverManyPairsTellsEqualValuesApart() throws SQLException {
-        String table = "CREATE TABLE weights (id INT PRIMARY KEY, customer INT, kilos NUMERIC);";
-        String view = """
-CREATE MATERIALIZED VIEW v AS SELECT w.id, o.id AS o FROM weights w JOIN orders o USING (customer) ORDER BY (w.kilos::text || o.code)::int
-""";
-        try (Connection postgres = loaded()) {
-            Postgres.execute(postgres, table);
-            try (var rig = new PlannerRig(postgres, List.of(new SourceFile("graph.sql", TABLES + table + view)))) {
-                rig.mirror("INSERT INTO weights VALUES (1, 1, 1), (2, 1, 1.0)");
-                assertThatThrownBy(() -> rig.read("v")).isInstanceOf(SqlException.class);
-
-                rig.mirror("DELETE FROM weights WHERE id = 2");
-                rig.verify("once it is gone");
-            }
-        }
-    }
-
-    /** The row that is written is the only one for which the key fails, and only once it has a partner. */
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            value = {
-                "o.customer + e.id; 2147483647",
-                "o.customer - e.id; -2147483648",
-                "abs(e.id - o.customer); -2147483647",
-                "e.id * o.customer; 1000000000",
-                "e.id / o.customer; 0",
-                "e.id % o.customer; 0",
-                "(e.id / (o.customer / 100000.0))::smallint; -1",
-                "e.id + 10 / o.customer; 0"
-            })
-    void anOrderOverManyPairsFailsJustIfOneDoes(String key, int customer) throws SQLException {
-        String query = "SELECT e.id, o.id AS o FROM events e JOIN orders o ON o.code = e.ref ORDER BY " + key;
-        try (Connection postgres = loaded();
-                var rig = new PlannerRig(postgres, graph(query))) {
-            rig.mirror("INSERT INTO orders VALUES (1, -1000, 'none'), (2, 1000, 'none'), (3, %d, 'other')"
-                    .formatted(customer));
-            rig.verify("while it has no partner");
-
-            rig.mirror("UPDATE orders SET code = 'none' WHERE id = 3");
-            assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
-            assertThatThrownBy(() -> rig.read("v")).isInstanceOf(SqlException.class);
-
-            rig.mirror("DELETE FROM orders WHERE id = 3");
-            rig.verify("once it is gone");
-        }
-    }
-
-    @Test
     void anOrderOverAnotherViewOfTheTimeHasNoViewRefused() throws SQLException {
         String views = "SELECT id, ref FROM events WHERE now() - opened < id * INTERVAL '1 hour';"
                 + "CREATE MATERIALIZED VIEW below AS SELECT id FROM v ORDER BY ref::int";
@@ -553,24 +412,6 @@ CREATE MATERIALIZED VIEW v AS SELECT w.id, o.id AS o FROM weights w JOIN orders 
                 var rig = new PlannerRig(postgres, graph(views))) {
             assertThat(rig.read("below")).isEmpty();
         }
-    }
-
-    @Test
-    void aSubquerysOrderThatNothingFollowsCanFail() throws SQLException {
-        aFailureIsNotTakenForNull("SELECT count(*) FROM (SELECT id FROM events ORDER BY ref::int) q");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT kind FROM %s GROUP BY kind HAVING count(*) > 5",
-                "SELECT city FROM customers c JOIN %s ON q.id = c.id",
-                "SELECT kind, city FROM %s LEFT JOIN customers USING (id)",
-                "SELECT id FROM orders UNION SELECT id FROM %s",
-                "SELECT count(*) FROM %s WHERE opened < now()"
-            })
-    void soItCanBelowOtherOperators(String query) throws SQLException {
-        aFailureIsNotTakenForNull(query.formatted(BADLY_ORDERED));
     }
 
     @ParameterizedTest
@@ -582,25 +423,8 @@ CREATE MATERIALIZED VIEW v AS SELECT w.id, o.id AS o FROM weights w JOIN orders 
                 "SELECT city FROM customers c JOIN %s ON q.id = c.id WHERE c.id = 1",
                 "SELECT CASE WHEN id = 0 THEN (SELECT count(*) FROM %s) END FROM orders"
             })
-    void butNotForRowsThatPostgresNeedNotSort(String query) throws SQLException {
+    void aSubquerysOrderFailsNothingForRowsThatPostgresNeedNotSort(String query) throws SQLException {
         rowsThatAreLeftOutFailNothing(query.formatted(BADLY_ORDERED));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S5: a subquery's order is not computed for the rows that a join drops",
-            withExceptions = AssertionError.class)
-    void aSubquerysOrderCanFailForARowThatAJoinDrops() throws SQLException {
-        soItCanBelowOtherOperators("SELECT kind FROM %s JOIN orders o ON o.customer = q.id");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "S5: no store follows the rows that a formula of the time picks, so their order is not checked",
-            withExceptions = AssertionError.class)
-    void anOrderBehindAFormulaOfTheTimeCanFail() throws SQLException {
-        aFailureIsNotTakenForNull(
-                "SELECT id FROM events WHERE now() - opened > id * INTERVAL '1 hour' ORDER BY ref::int");
     }
 
     @Test
@@ -705,12 +529,128 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
         aFailureIsNotTakenForNull("SELECT n FROM events e, " + BY_BAD_KEY + ", customers c WHERE e.id = 1 AND " + key);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "S10: a later join by an inequality does not guard the key of a LATERAL subquery",
-            withExceptions = SqlException.class)
-    void aJoinByAnInequalityGuardsTheKeyOfALateralSubquery() throws SQLException {
-        rowsThatAreLeftOutFailNothing("SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer >= e.id");
+    private static final String IN_PARALLEL =
+            "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0";
+
+    /** Each query with what makes PostgreSQL choose a plan that fails. None of that changes a row. */
+    static final List<Arguments> DECIDED_BY_THE_PLAN = List.of(
+            arguments(
+                    "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN (SELECT count(*) FROM events WHERE ref::int > 0) END FROM events",
+                    IN_PARALLEL),
+            arguments("SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id", IN_PARALLEL),
+            arguments(
+                    "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.customer",
+                    "CREATE INDEX ON orders (customer);" + expectingOrders(100)
+                            + without("nestloop", "mergejoin", "seqscan", "indexscan", "material")),
+            arguments(
+                    "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.id - 6",
+                    expectingOrders(1_000_000) + without("hashjoin")),
+            arguments(
+                    "SELECT (SELECT sum(n) FROM " + BEFORE_A_LATERAL
+                            + " WHERE q.city = t.name) FROM cities t WHERE region = 'BE'",
+                    "ALTER FUNCTION texteq COST 100000"),
+            arguments(
+                    "SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer >= e.id",
+                    expectingOrders(1_000_000)));
+
+    private static String expectingOrders(int rows) {
+        return "UPDATE pg_class SET reltuples = %d WHERE relname = 'orders';".formatted(rows);
+    }
+
+    private static String without(String... methods) {
+        return Stream.of(methods).map("SET enable_%s = off;"::formatted).collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @FieldSource("DECIDED_BY_THE_PLAN")
+    void aViewMayFailWhereOneOfPostgresPlansDoes(String query, String otherPlan) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            Postgres.query(postgres, query);
+            Postgres.execute(postgres, otherPlan);
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).hasMessageContaining("invalid input syntax");
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
+
+            rig.mirror("UPDATE events SET ref = '7'");
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    /** Each has a place for a subquery that no row uses, and that we found no plan of PostgreSQL's to compute. */
+    static final List<String> OUT_OF_THE_GUARDS_REACH = List.of(
+            IntStream.range(0, 7)
+                    .mapToObj(
+                            " WHEN (SELECT sum(id + %d) FROM orders WHERE customer = o.customer) = 13 THEN 0"
+                                    ::formatted)
+                    .collect(Collectors.joining("", "SELECT CASE", " ELSE %s END FROM orders o")),
+            "SELECT (SELECT sum(c.id + %s) FROM customers c WHERE c.id > o.id) FROM orders o",
+            "SELECT (SELECT sum((SELECT sum(c.id + %s) FROM customers c WHERE c.id > o.id)) FROM orders o WHERE o.customer = t.id) FROM cities t");
+
+    @ParameterizedTest
+    @FieldSource("OUT_OF_THE_GUARDS_REACH")
+    void aNewViewIsRefusedIfItCouldFailWhereNoneOfThemDoes(String form) throws SQLException {
+        String query = form.formatted(BAD_SUM);
+        var planner = new Planner();
+        // One that is live still loads, and having read it does not let a new one pass.
+        assertThat(planner.read(graph(query)).views()).hasSize(1);
+        assertThatThrownBy(() -> planAsNew(planner, query))
+                .hasMessageContainingAll(
+                        ":%d: a subquery that can fail".formatted((VIEW + query).indexOf(BAD_SUM) + 1), "CASE");
+
+        String guarded = form.formatted("(SELECT sum(CASE WHEN ref ~ '^[0-9]+$' THEN ref::int + 1 END) FROM events)");
+        planAsNew(planner, guarded);
+        rowsThatAreLeftOutFailNothing(guarded);
+    }
+
+    @ParameterizedTest
+    @FieldSource("ANSWERING")
+    void noViewThatIsGuardedIsRefused(String query) {
+        assertThatNoException().isThrownBy(() -> planAsNew(new Planner(), query));
+    }
+
+    private static void planAsNew(Planner planner, String query) {
+        PlanningLimit.call(
+                _ -> {}, _ -> true, () -> planner.plan(GraphVersion.EMPTY, graph(query), PlannerRig.USUAL, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events ORDER BY ref::int",
+                "SELECT kind FROM events GROUP BY kind, ref ORDER BY kind, 10 / (count(*) - 1)",
+                "SELECT id FROM events e ORDER BY (SELECT region FROM cities WHERE id >= e.id)",
+                "SELECT id FROM events WHERE opened < now() ORDER BY ref::int",
+                "SELECT id FROM events ORDER BY ref::int + extract(epoch FROM now())",
+                "SELECT id FROM events ORDER BY 1 / floor(1 / extract(epoch FROM now())), id LIMIT 1",
+                "SELECT id FROM events WHERE now() - opened > id * INTERVAL '1 hour' ORDER BY ref::int",
+                "SELECT e.id FROM events e JOIN customers c USING (id) ORDER BY ref::int + c.id",
+                "SELECT id FROM " + BADLY_ORDERED + " WHERE kind <> 'cart'",
+                "SELECT count(*) FROM " + BADLY_ORDERED,
+                "SELECT kind FROM " + BADLY_ORDERED + " JOIN orders o ON o.customer = q.id",
+                "SELECT kind, city FROM " + BADLY_ORDERED + " LEFT JOIN customers USING (id)",
+                "SELECT id FROM orders UNION SELECT id FROM " + BADLY_ORDERED
+            })
+    void anOrderThatDecidesNoRowIsNotEvaluated(String query) throws SQLException {
+        String harmless = query.replace("ref::int", "1")
+                .replace("ORDER BY 1 / floor(1 / extract(epoch FROM now())),", "ORDER BY")
+                .replace("count(*) - 1", "count(*)")
+                .replace("SELECT region", "SELECT max(region)");
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, harmless));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events ORDER BY ref::int LIMIT 1",
+                "SELECT string_agg(kind, ',') FROM " + BADLY_ORDERED,
+                "SELECT ref::int AS n FROM events ORDER BY n"
+            })
+    void oneThatDecidesRowsOrIsShownCanFail(String query) throws SQLException {
+        aFailureIsNotTakenForNull(query);
     }
 
     @Test
@@ -784,6 +724,6 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
     }
 
     private static List<SourceFile> graph(String query) {
-        return List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
+        return List.of(new SourceFile("graph.sql", TABLES + VIEW + query));
     }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
 class JoinsOnKeysTest {
@@ -83,7 +82,13 @@ CREATE TABLE scans (id INT PRIMARY KEY, firm INT, at TIMESTAMPTZ);
 
     /** All rows have one firm, so a write that met its partners would read a whole table. */
     @ParameterizedTest
-    @ValueSource(strings = {"p.route + r.depot", "abs(p.code::int - r.code::int)", "p.route * 2 / (r.depot + 1)"})
+    @ValueSource(
+            strings = {
+                "p.route + r.depot",
+                "abs(p.code::int - r.code::int)",
+                "p.route * 2 / (r.depot + 1)",
+                "(p.code || r.code)::int"
+            })
     void norForTheOrderOfAJoinThatIsComputedOnRead(String key) throws SQLException {
         String query = "SELECT p.id, r.depot FROM parcels p JOIN routes r USING (firm) ";
         for (String write : List.of("parcels VALUES (0, 0, '0', '{a}', 1)", "routes VALUES (0, 0, '0', 1)")) {
@@ -122,16 +127,9 @@ JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depo
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A key of an ORDER BY that is no arithmetic, over both sides of a join, is computed for every pair",
-            withExceptions = AssertionError.class)
-    void norIfThatOrderIsNoArithmetic() throws SQLException {
-        norForTheOrderOfAJoinThatIsComputedOnRead("(p.code || r.code)::int");
-    }
-
-    @Test
-    void norForAnOrderThatCannotFail() {
-        assertThat(joinsWorkedThrough("ORDER BY p.route, r.depot")).isZero();
+    void anOrderThatDecidesNoRowHasNoJoinWorkedThrough() {
+        assertThat(joinsWorkedThrough("ORDER BY p.route, (p.code || r.code)::int"))
+                .isZero();
     }
 
     private static long joinsWorkedThrough(String order) {

@@ -161,7 +161,7 @@ public final class Planner {
             Plan plan = planning.apply(graph.graph());
             SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
             if (readers.isEmpty()) {
-                if (graph.restoreOrders() || graph.restoreChecks()) {
+                if (graph.restoreOrders()) {
                     continue;
                 }
                 return plan;

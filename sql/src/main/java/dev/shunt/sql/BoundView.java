@@ -10,26 +10,23 @@ import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A view, and the weight of its long constants once the planner has computed them. They can be far larger than their text. */
 final class BoundView {
     private final ViewDefinition definition;
-    private final boolean lenient;
+    private final boolean refusedIfNew;
     private boolean weighed;
     private long reservedBytes;
     private long constantBytes;
 
-    BoundView(ViewDefinition definition, boolean lenient) {
+    BoundView(ViewDefinition definition, boolean refusedIfNew) {
         this.definition = definition;
-        this.lenient = lenient;
+        this.refusedIfNew = refusedIfNew;
     }
 
-    /** Whether it has a mistake that only a view which is live already may have. */
-    boolean isLenient() {
-        return lenient;
+    /** Whether it has a form that only a view which is live already may have. */
+    boolean isRefusedIfNew() {
+        return refusedIfNew;
     }
 
     ViewDefinition definition() {
@@ -41,26 +38,9 @@ final class BoundView {
         if (!weighed && meter != BindingMeter.NONE) {
             constantBytes = 0;
             weigh(definition.query(), meter);
-            weighChecks(meter);
             weighed = true;
         }
         meter.constants(definition.name(), constantBytes);
-    }
-
-    /** They read much of the query again, which is weighed already. */
-    private void weighChecks(BindingMeter meter) {
-        if (!definition.checks().isEmpty()) {
-            Set<Expression> known = expressionsOf(definition.query()).collect(Collectors.toSet());
-            definition.checks().stream()
-                    .flatMap(BoundView::expressionsOf)
-                    .filter(expression -> !known.contains(expression))
-                    .forEach(expression -> weigh(expression, meter));
-        }
-    }
-
-    private static Stream<Expression> expressionsOf(Relation relation) {
-        return Stream.concat(
-                relation.expressions().stream(), relation.inputs().stream().flatMap(BoundView::expressionsOf));
     }
 
     private void weigh(Relation relation, BindingMeter meter) {

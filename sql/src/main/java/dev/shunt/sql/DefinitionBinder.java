@@ -1,6 +1,5 @@
 package dev.shunt.sql;
 
-import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -23,7 +22,6 @@ import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.value.Lists;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.SharedValues;
 import dev.shunt.value.SqlState;
@@ -33,6 +31,7 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Binds one CREATE TABLE or CREATE MATERIALIZED VIEW. */
 final class DefinitionBinder {
@@ -42,7 +41,8 @@ final class DefinitionBinder {
         this.environment = Environment.of(Binding.ofDefinition(schema, new Typing(zone, zone, lenient)));
     }
 
-    BoundView view(Definition.View view, Subqueries subqueries) {
+    /** A view that is live or restored must load, also in a form that a new one may not have. */
+    BoundView view(Definition.View view, boolean isNew, Subqueries subqueries) {
         environment.binding().enterView(view.name().text(), subqueries);
         BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
         if (query.names().isEmpty()) {
@@ -51,12 +51,13 @@ final class DefinitionBinder {
         requireDistinct(query.names().stream()
                 .map(name -> new Name(query.offset(), name))
                 .toList());
-        List<Relation> checks = Lists.concatenate(
-                OrderChecks.of(query),
-                SubqueryOrders.of(query.relation(), environment.binding().ordersInFrom()));
+        Optional<SourceError> needless = environment.binding().needlessFailure();
+        if (isNew && needless.isPresent()) {
+            throw needless.get();
+        }
         return new BoundView(
-                new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql(), checks),
-                environment.binding().typing().lenient());
+                new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql()),
+                environment.binding().typing().lenient() || needless.isPresent());
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

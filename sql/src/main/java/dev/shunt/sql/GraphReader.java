@@ -110,14 +110,14 @@ public final class GraphReader {
     }
 
     /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
-    private BoundView withinLimits(Definition.View view, Schema schema, Zone zone, boolean lenient) {
+    private BoundView withinLimits(Definition.View view, boolean isNew, Schema schema, Zone zone, boolean lenient) {
         try {
-            return new DefinitionBinder(schema, zone, lenient).view(view, subqueries);
+            return new DefinitionBinder(schema, zone, lenient).view(view, isNew, subqueries);
         } catch (SourceError error) {
             if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries.compareTo(Subqueries.UNGUARDED) >= 0) {
                 throw error;
             }
-            return new DefinitionBinder(schema, zone, lenient).view(view, Subqueries.UNGUARDED);
+            return new DefinitionBinder(schema, zone, lenient).view(view, isNew, Subqueries.UNGUARDED);
         }
     }
 
@@ -132,11 +132,11 @@ public final class GraphReader {
         Optional<BoundView> bound = context.inputFields.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
-                        .filter(known -> !(isNew && known.isLenient()))
+                        .filter(known -> !(isNew && known.isRefusedIfNew()))
                         .or(() -> errors.attempt(
                                 declaration,
                                 () -> strictlyIfNew(
-                                        isNew, lenient -> withinLimits(view, schema, context.zone, lenient))));
+                                        isNew, lenient -> withinLimits(view, isNew, schema, context.zone, lenient))));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

@@ -28,11 +28,8 @@ public final class ClockedGraph {
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
     private final Set<String> joinedEachSecond = new HashSet<>();
-    private final Set<String> joinedChecks = new HashSet<>();
-    private final Set<String> unchecked = new HashSet<>();
     private final Concessions concessions;
     private boolean followsOrders;
-    private boolean hasRestoredChecks;
 
     /** The views whose state needed the time before it was joined. */
     private final Set<String> suspected = new HashSet<>();
@@ -53,7 +50,6 @@ public final class ClockedGraph {
                         .toList(),
                 written.views().stream()
                         .map(concessions::appliedTo)
-                        .map(this::withAdaptedChecks)
                         .map(this::planned)
                         .toList(),
                 written.renamings());
@@ -87,9 +83,6 @@ public final class ClockedGraph {
      * @param storing the views that need those stores
      */
     public boolean adapt(Set<String> readers, List<String> storing) {
-        if (adaptChecks(storing)) {
-            return true;
-        }
         if (followsOrders) {
             return joined.addAll(readers) || joinedEachSecond.addAll(readers);
         }
@@ -104,39 +97,6 @@ public final class ClockedGraph {
     public boolean restoreOrders() {
         followsOrders = true;
         return concessions.restoreOrders();
-    }
-
-    /**
-     * For a graph that has proved acceptable. The checks of a view that has joined the clock went before it did, and may not have
-     * been in the way. They get one more try. False if there are none.
-     */
-    public boolean restoreChecks() {
-        boolean isFirst = !hasRestoredChecks;
-        hasRestoredChecks = true;
-        return isFirst && unchecked.removeAll(joined);
-    }
-
-    /** They join the clock, and then go. That comes before all else, so that no view changes, or is refused, for its checks. */
-    private boolean adaptChecks(List<String> storing) {
-        List<String> checked = written.views().stream()
-                .filter(view -> !view.checks().isEmpty() && storing.contains(view.name()))
-                .map(ViewDefinition::name)
-                .toList();
-        return joinedChecks.addAll(checked) || unchecked.addAll(checked);
-    }
-
-    private ViewDefinition withAdaptedChecks(ViewDefinition view) {
-        if (!joinedChecks.contains(view.name())) {
-            return view;
-        }
-        List<Relation> checks = unchecked.contains(view.name()) || !ClockTables.isNeededBy(view.query())
-                ? List.of()
-                : view.checks().stream()
-                        // If the view joins the clock itself, they share its stores.
-                        .map(check -> joined.contains(view.name()) ? check : TimeFilters.lowered(check))
-                        .map(new ClockJoins(false)::rewrite)
-                        .toList();
-        return new ViewDefinition(view.name(), view.fields(), view.query(), view.sql(), checks);
     }
 
     /** Only the first of them gives way, as the others may just be reading it. */
@@ -160,6 +120,6 @@ public final class ClockedGraph {
     }
 
     private static ViewDefinition with(ViewDefinition view, Relation query) {
-        return new ViewDefinition(view.name(), view.fields(), query, view.sql(), view.checks());
+        return new ViewDefinition(view.name(), view.fields(), query, view.sql());
     }
 }

@@ -22,7 +22,6 @@ import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +59,6 @@ final class ViewNormalizer {
 
     NormalView normalize() {
         NormalRelation block = evaluated(withGuards(view.query()));
-        watch(view.checks());
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
@@ -71,19 +69,6 @@ final class ViewNormalizer {
 
     private Relation withGuards(Relation query) {
         return guardsFailures ? new EarlyFilters(readable).applyTo(query) : query;
-    }
-
-    /** They read much of the view's query again, whose hazards are known. No store may need the pairs of a join but for them. */
-    private void watch(List<Relation> checks) {
-        int before = hazards.size();
-        checks.forEach(check -> evaluated(withGuards(check)));
-        List<Hazard> found = takeHazardsFrom(before);
-        var known = new HashSet<>(hazards.stream().map(Hazard::checkId).toList());
-        for (Hazard hazard : found) {
-            if (known.add(hazard.checkId())) {
-                hazards.add(GroupedHazard.of(hazard));
-            }
-        }
     }
 
     private Draft draft(Relation relation) {

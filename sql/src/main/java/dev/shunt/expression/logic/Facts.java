@@ -28,6 +28,11 @@ public final class Facts {
         return Failures.within(expression);
     }
 
+    /** As a cast of a text or a division can. Overflow does not count, nor does what a CASE guards. */
+    public static boolean canFailOnBadInput(Expression expression) {
+        return Failures.onBadInput(expression);
+    }
+
     /** Throws the SqlException that every row would get, if this call has a bad constant pattern or field name. */
     public static void checkPattern(Expression expression) {
         if (expression instanceof Call call

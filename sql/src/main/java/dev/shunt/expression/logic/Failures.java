@@ -48,6 +48,25 @@ final class Failures {
         return !new Failures(Set.of()).isSafe(call);
     }
 
+    /** Whether it may fail other than by overflow, where no CASE guards it. */
+    static boolean onBadInput(Expression expression) {
+        if (!(expression instanceof Call call) || call.function() == Function.FAILURE_OF) {
+            return false;
+        }
+        if (call.function() == Function.CASE) {
+            return onBadInput(call.argument(0));
+        }
+        var failures = new Failures(Set.of());
+        boolean atMostOverflows = switch (call.function()) {
+            case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> true;
+            case DIVIDE -> failures.isNonZero(call.argument(1));
+            case CAST -> call.argument(0).type().kind().number();
+            default -> false;
+        };
+        return (!atMostOverflows && !failures.isSafe(call))
+                || call.arguments().stream().anyMatch(Failures::onBadInput);
+    }
+
     private boolean anywhere(Expression expression) {
         if (!(expression instanceof Call call) || call.function() == Function.FAILURE_OF) {
             return false;

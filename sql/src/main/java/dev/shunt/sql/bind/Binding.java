@@ -12,10 +12,7 @@ import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -29,10 +26,10 @@ public final class Binding {
     private final Parameters parameters;
     private final Optional<Execution> execution;
     private final Expansion expansion = new Expansion();
-    private final Map<Relation, OrderedRows> ordersInFrom = new IdentityHashMap<>();
     private int outerReferences;
     private boolean usedExecution;
     private Optional<String> view = Optional.empty();
+    private Optional<SourceError> needlessFailure = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
 
     private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
@@ -71,15 +68,6 @@ public final class Binding {
     public void enterView(String name, Subqueries way) {
         view = Optional.of(name);
         subqueries = way;
-    }
-
-    /** For each query in a FROM that has an order, by the identity of its rows. */
-    public Map<Relation, OrderedRows> ordersInFrom() {
-        return Collections.unmodifiableMap(ordersInFrom);
-    }
-
-    void noteOrderOf(FromClause item) {
-        item.ordered().ifPresent(order -> ordersInFrom.put(item.relation(), order));
     }
 
     public Binding unguarded() {
@@ -132,6 +120,19 @@ public final class Binding {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     feature + " is not deterministic, so a definition cannot use it");
         }
+    }
+
+    /** The first subquery that could fail although nothing uses it, where PostgreSQL never computes it. */
+    public Optional<SourceError> needlessFailure() {
+        return needlessFailure;
+    }
+
+    void noteNeedlessFailure(int offset, String place) {
+        String message = "a subquery that can fail, as by a cast or a division, is not supported " + place
+                + ": it would fail the view although no row uses it."
+                + " Guard what can fail with a CASE, or compute the subquery in a view of its own";
+        needlessFailure =
+                needlessFailure.or(() -> Optional.of(new SourceError(offset, SqlState.FEATURE_NOT_SUPPORTED, message)));
     }
 
     Parameter newOuterReference(Type type) {

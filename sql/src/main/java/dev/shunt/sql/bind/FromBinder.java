@@ -45,7 +45,7 @@ public final class FromBinder {
 
     /** {@code lateral} also sees the items to the left. */
     private FromClause bind(From item, Environment lateral) {
-        FromClause bound = switch (item) {
+        return switch (item) {
             case From.Table table ->
                 table(
                         isCommonTable(table)
@@ -64,8 +64,6 @@ public final class FromBinder {
                 yield aliased(new BoundQuery(alias.name().offset(), columns, names), alias);
             }
         };
-        environment.binding().noteOrderOf(bound);
-        return bound;
     }
 
     private FromClause join(FromClause left, From.Join join, Environment lateral) {

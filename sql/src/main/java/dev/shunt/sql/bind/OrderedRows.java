@@ -14,7 +14,7 @@ import java.util.Optional;
  *
  * @param rows the query's columns, and after them any that only the keys use
  */
-public record OrderedRows(Relation rows, List<SortKey> keys) {
+record OrderedRows(Relation rows, List<SortKey> keys) {
     static Optional<OrderedRows> of(Relation rows, List<SortKey> keys) {
         return keys.isEmpty() ? Optional.empty() : Optional.of(new OrderedRows(rows, keys));
     }

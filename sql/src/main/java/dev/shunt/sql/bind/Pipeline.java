@@ -51,6 +51,9 @@ public final class Pipeline {
     private final List<Guarded> guarded = new ArrayList<>();
     private int chainedGuards;
 
+    /** Whether the rows have passed conditions on an outer row, none of them an equality. Those keep no row from a further subquery. */
+    private boolean isTiedWithoutKey;
+
     private RelationBuilder rows;
 
     /** While a grouping is built, its keys over the rows. */
@@ -104,6 +107,13 @@ public final class Pipeline {
         if (!nested.isEmpty()) {
             PostponedLateral.guardedIn(relation()).ifPresent(lateral -> keepBefore(lateral, new ArrayList<>()));
         }
+        List<Expression> ties = plain.stream()
+                .filter(conjunct -> Relations.leaves(conjunct).anyMatch(Binding::isOuterReference))
+                .toList();
+        isTiedWithoutKey |= !ties.isEmpty()
+                && ties.stream()
+                        .noneMatch(tie -> tie instanceof Call call
+                                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT));
     }
 
     /** Takes from the list the conjuncts that need not wait for the LATERAL subquery, and joins that after them. */
@@ -312,13 +322,23 @@ public final class Pipeline {
         var used = new ArrayList<>(conditions);
         if (used.stream().anyMatch(rows::readsAddedColumn) && ++chainedGuards > MOST_CHAINED_GUARDS) {
             used.removeIf(rows::readsAddedColumn);
+            noteUnguarded(nested, "behind so many others that decide whether it is used");
         }
         Expression result = valueOf(nested, used);
         guarded.add(new Guarded(value, used, result));
         return result;
     }
 
+    private void noteUnguarded(Deferred.Nested nested, String place) {
+        if (Relations.expressions(nested.query()).anyMatch(Facts::canFailOnBadInput)) {
+            block.binding().noteNeedlessFailure(block.firstMentionOf(nested), place);
+        }
+    }
+
     private Expression valueOf(Deferred.Nested nested, List<Expression> conditions) {
+        if (isTiedWithoutKey) {
+            noteUnguarded(nested, "in a subquery that no equality ties to the outer row");
+        }
         Subquery subquery = subquery(nested, conditions);
         return switch (nested) {
             case Deferred.Scalar _ -> subquery.scalar();

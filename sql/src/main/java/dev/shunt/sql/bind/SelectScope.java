@@ -175,6 +175,15 @@ public final class SelectScope {
                 }));
     }
 
+    int firstMentionOf(Deferred value) {
+        Expression column = columnOf(value);
+        return mentions.entrySet().stream()
+                .filter(mention -> mention.getKey().equals(column))
+                .mapToInt(Map.Entry::getValue)
+                .min()
+                .orElse(0);
+    }
+
     int offsetOf(Expression column) {
         return mentions.getOrDefault(column, 0);
     }

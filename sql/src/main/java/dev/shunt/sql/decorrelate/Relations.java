@@ -66,9 +66,12 @@ public final class Relations {
 
     /** Whether anything that the relation computes can fail. */
     public static boolean canFail(Relation root) {
-        return operators(root).stream()
-                .flatMap(relation -> relation.expressions().stream())
-                .anyMatch(Facts::canFail);
+        return expressions(root).anyMatch(Facts::canFail);
+    }
+
+    /** Those of all its operators. */
+    public static Stream<Expression> expressions(Relation root) {
+        return operators(root).stream().flatMap(relation -> relation.expressions().stream());
     }
 
     private static boolean canFailIn(Relation relation, int column) {
