@@ -1,7 +1,5 @@
 package dev.shunt.pgwire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.shunt.algebra.Field;
 import dev.shunt.database.Database;
 import dev.shunt.pgwire.format.Formats;
@@ -187,7 +185,7 @@ final class Replies {
         return count;
     }
 
-    private void copyLine(String line) {
-        backend.begin('d').bytes(line.getBytes(UTF_8)).end();
+    private void copyLine(byte[] line) {
+        backend.begin('d').bytes(line).end();
     }
 }

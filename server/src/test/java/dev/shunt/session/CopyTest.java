@@ -1,6 +1,7 @@
 package dev.shunt.session;
 
 import static dev.shunt.pgwire.ServerRig.rows;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,12 +9,17 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.testing.Postgres;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -87,6 +94,10 @@ class CopyTest {
                 arguments("FROM STDIN", "1\ta\\377\t1\n"),
                 arguments("FROM STDIN", "1\ta\\0\t1\n"),
                 arguments("FROM STDIN", "1\ta\t1\n2\ta\rb\t1\n"),
+                arguments("FROM STDIN CSV HEADER", "id,name,qty\r1,\"a\r\nb\",1\r2,b,2\r"),
+                arguments("FROM STDIN", "1\ta\t1\r2\tb\t2"),
+                arguments("FROM STDIN", "1\ta\t1\r2\tb\t2\n"),
+                arguments("FROM STDIN (ENCODING 'klingon')", ""),
                 arguments("(id, id) FROM STDIN", ""),
                 arguments("(nope) FROM STDIN", ""),
                 arguments("FROM STDIN (QUOTE '\"')", ""),
@@ -102,6 +113,58 @@ class CopyTest {
             String sql = "COPY (SELECT * FROM item ORDER BY id) TO STDOUT " + options;
             assertThat(unload(shunt, sql)).isEqualTo(unload(postgres, sql));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WIN1252, windows-1252, Besançon €",
+        "LATIN1, ISO-8859-1, Graz ß",
+        "latin9, ISO-8859-15, œ €",
+        "WIN1251, windows-1251, Киев",
+        "KOI8R, KOI8-R, Омск",
+        "ISO_8859_7, ISO-8859-7, Αθήνα",
+        "SJIS, windows-31j, 表示",
+        "EUC_KR, EUC-KR, 서울",
+        "GBK, GBK, 北京"
+    })
+    void otherEncodingsAreReadAndWrittenAsPostgresDoes(String name, Charset charset, String text) throws Exception {
+        byte[] data = IntStream.range(0, 9_000)
+                .mapToObj(id -> id + "\t" + text + "\t1\n")
+                .collect(Collectors.joining())
+                .getBytes(charset);
+        String option = " (ENCODING '" + name + "')";
+        for (Connection connection : List.of(postgres, shunt)) {
+            copies(connection).copyIn("COPY item FROM STDIN" + option, new ByteArrayInputStream(data));
+            assertThat(rows(connection, "SELECT DISTINCT name FROM item")).isEqualTo(text);
+
+            var written = new ByteArrayOutputStream();
+            copies(connection).copyOut("COPY (SELECT * FROM item ORDER BY id) TO STDOUT" + option, written);
+            assertThat(written.toByteArray()).isEqualTo(data);
+        }
+    }
+
+    @Test
+    void whatAnEncodingLacksIsRefused() throws Exception {
+        var data = new ByteArrayInputStream("1,a,1\n2,\u0081,2\n3,c,3\n".getBytes(ISO_8859_1));
+        assertThatThrownBy(() -> copies(shunt).copyIn("COPY item FROM STDIN CSV ENCODING 'WIN1252'", data))
+                .hasMessageContainingAll("line 2", "invalid byte sequence");
+        assertThat(rows(shunt, "SELECT count(*) FROM item")).isEqualTo("0");
+
+        assertThatThrownBy(() -> unload(shunt, "COPY (SELECT '€') TO STDOUT (ENCODING 'LATIN1')"))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("22P05"));
+    }
+
+    @Test
+    void aSpreadsheetsByteOrderMarkIsNoPartOfAValue() throws Exception {
+        assertThat(load(shunt, "(name, id) FROM STDIN CSV", "\uFEFFa,1\n\uFEFFb,2\n"))
+                .isEqualTo("2 rows");
+        assertThat(rows(shunt, "SELECT name FROM item ORDER BY id")).isEqualTo("a;\uFEFFb");
+
+        String saved = unload(shunt, "COPY (SELECT name, 3 FROM item WHERE id = 2) TO STDOUT CSV");
+        load(shunt, "(name, id) FROM STDIN CSV", saved);
+        assertThat(rows(shunt, "SELECT name FROM item WHERE id = 3")).isEqualTo("\uFEFFb");
     }
 
     @Test

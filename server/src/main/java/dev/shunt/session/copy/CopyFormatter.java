@@ -1,5 +1,7 @@
 package dev.shunt.session.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunt.algebra.Field;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.value.SqlException;
@@ -39,15 +41,15 @@ public final class CopyFormatter {
         return names.size();
     }
 
-    public Optional<String> header() {
+    public Optional<byte[]> header() {
         return format.header() ? Optional.of(line(names.toArray(), new BitSet())) : Optional.empty();
     }
 
-    public String line(Object[] row) {
+    public byte[] line(Object[] row) {
         return line(row, alwaysQuoted);
     }
 
-    private String line(Object[] row, BitSet quoted) {
+    private byte[] line(Object[] row, BitSet quoted) {
         var line = new StringBuilder();
         for (int i = 0; i < row.length; i++) {
             if (i > 0) {
@@ -61,7 +63,16 @@ public final class CopyFormatter {
                 appendEscaped(line, values.apply(row[i]));
             }
         }
-        return line.append('\n').toString();
+        return encoded(line.append('\n').toString());
+    }
+
+    private byte[] encoded(String line) {
+        if (!format.encoding().equals(UTF_8) && !format.encoding().newEncoder().canEncode(line)) {
+            throw new SqlException(
+                    SqlState.UNTRANSLATABLE_CHARACTER,
+                    "a value has a character with no equivalent in encoding \"" + format.encoding() + '"');
+        }
+        return line.getBytes(format.encoding());
     }
 
     private void appendEscaped(StringBuilder line, String text) {
@@ -93,6 +104,7 @@ public final class CopyFormatter {
 
     private boolean needsQuotes(String text) {
         return text.equals(format.nullText())
+                || text.startsWith(LineReader.BYTE_ORDER_MARK)
                 || (names.size() == 1 && text.equals("\\."))
                 || text.chars().anyMatch(c -> c == format.delimiter() || c == format.quote() || c == '\n' || c == '\r');
     }

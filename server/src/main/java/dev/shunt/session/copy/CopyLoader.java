@@ -94,7 +94,8 @@ public final class CopyLoader {
     public long load(InputStream data, Transaction transaction) throws IOException {
         transaction.include(table);
         var encoder = new RowEncoder(table);
-        var lines = new LineReader(data, format, restore ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES);
+        var lines = new LineReader(
+                Utf8Stream.of(data, format.encoding()), format, restore ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES);
         long lineNumber = 1;
         long rows = 0;
         try {
@@ -112,9 +113,13 @@ public final class CopyLoader {
         } catch (SqlException e) {
             String column =
                     current == null ? "" : ", column " + current.column().name();
+            String hint = e.state() == SqlState.INVALID_ENCODING
+                    ? ". Name the data's encoding, as in COPY ... (ENCODING 'WIN1252')"
+                    : "";
             throw new SqlException(
                     e.state(),
-                    "COPY " + table.definition().name() + ", line " + lineNumber + column + ": " + e.getMessage());
+                    "COPY " + table.definition().name() + ", line " + lineNumber + column + ": " + e.getMessage()
+                            + hint);
         }
         return rows;
     }

@@ -1,5 +1,7 @@
 package dev.shunt.session.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -9,6 +11,8 @@ import java.io.OutputStream;
 
 /** Cuts COPY data into lines, in place in a buffer. A line break that is escaped or in quotes does not end a line. */
 final class LineReader {
+    static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private static final int FIRST_CAPACITY = 64 << 10;
 
     private final InputStream input;
@@ -19,6 +23,10 @@ final class LineReader {
     private int start;
     private int end;
     private int next;
+    private boolean isFirst = true;
+
+    /** As in PostgreSQL, the first line decides. Elsewhere a carriage return alone is more likely a value that lacks its quotes. */
+    private boolean endsInCarriageReturn;
 
     LineReader(InputStream input, CopyFormat format, int maxLineBytes) {
         this.maxLineBytes = maxLineBytes;
@@ -42,17 +50,15 @@ final class LineReader {
     /** False at the end of the data, which has then all been consumed. */
     boolean advance() throws IOException {
         start = next;
+        if (isFirst && format.csv()) {
+            skipByteOrderMark();
+        }
         if (!available(0)) {
             return false;
         }
         int length = format.csv() ? csvLineLength() : textLineLength();
-        int breakLength = available(length) ? 1 : 0;
-        if (breakLength == 1 && buffer[start + length] == '\r') {
-            if (!available(length + 1) || buffer[start + length + 1] != '\n') {
-                throw new SqlException(SqlState.BAD_COPY_FORMAT, "a carriage return in data must be escaped or quoted");
-            }
-            breakLength = 2;
-        }
+        int breakLength = available(length) ? breakLength(length) : 0;
+        isFirst = false;
         end = start + length;
         next = end + breakLength;
         if (length == 2 && buffer[start] == '\\' && buffer[start + 1] == '.') {
@@ -60,6 +66,31 @@ final class LineReader {
             return false;
         }
         return true;
+    }
+
+    /** Spreadsheets write one. It would spoil the first value, in silence if that is a text. */
+    private void skipByteOrderMark() throws IOException {
+        byte[] mark = BYTE_ORDER_MARK.getBytes(UTF_8);
+        for (int offset = 0; offset < mark.length; offset++) {
+            if (!available(offset) || buffer[start + offset] != mark[offset]) {
+                return;
+            }
+        }
+        start += mark.length;
+    }
+
+    private int breakLength(int offset) throws IOException {
+        boolean isCarriageReturn = buffer[start + offset] == '\r';
+        boolean isPair = isCarriageReturn && available(offset + 1) && buffer[start + offset + 1] == '\n';
+        boolean isAlone = isCarriageReturn && !isPair;
+        endsInCarriageReturn |= isFirst && isAlone;
+        if (isAlone != endsInCarriageReturn) {
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT,
+                    (isAlone ? "a carriage return" : "a newline")
+                            + " in data must be escaped or quoted, as the first line ends otherwise");
+        }
+        return isPair ? 2 : 1;
     }
 
     private int textLineLength() throws IOException {

@@ -2,11 +2,13 @@ package dev.shunt.session.syntax;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.nio.charset.Charset;
 import java.util.List;
 
 /** The options of a COPY. All three characters are ASCII; the quote, the escape and the forcing are for CSV only. */
 public record CopyFormat(
         boolean csv,
+        Charset encoding,
         boolean header,
         char delimiter,
         String nullText,

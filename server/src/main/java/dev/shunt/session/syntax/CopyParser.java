@@ -2,6 +2,7 @@ package dev.shunt.session.syntax;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -114,7 +115,10 @@ final class CopyParser {
     private CopyFormat format(boolean loading) {
         boolean csv =
                 (loading ? choice("format", "text", "csv", "binary") : choice("format", "text", "csv")).equals("csv");
-        choice("encoding", "utf8", "utf-8");
+        Charset encoding = Encodings.named(options.getOrDefault("encoding", "UTF8"));
+        if (!loading && !(encoding.canEncode() && "\n".getBytes(encoding).length == 1)) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY TO cannot write the encoding " + encoding);
+        }
         for (String option : CSV_ONLY) {
             if (!csv && (options.containsKey(option) || columnOptions.containsKey(option))) {
                 throw new SqlException(
@@ -124,6 +128,7 @@ final class CopyParser {
         char quote = character("quote", '"');
         return new CopyFormat(
                 csv,
+                encoding,
                 Set.of("on", "true", "1").contains(choice("header", "off", "false", "0", "on", "true", "1")),
                 character("delimiter", csv ? ',' : '\t'),
                 options.getOrDefault("null", csv ? "" : "\\N"),
