@@ -8,6 +8,7 @@ import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.security.Role;
 import dev.shunt.session.Prepared;
+import dev.shunt.session.Result;
 import dev.shunt.session.Session;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -78,10 +79,12 @@ final class ExtendedProtocol {
         } else if (portals.size() >= MAX_PORTALS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_PORTALS + " portals open");
         }
+        session.cursors().requireUnused(name);
         portals.put(
                 name,
                 Portal.bind(
                         session,
+                        name,
                         entry.statement(),
                         parameters,
                         resultFormats,
@@ -93,9 +96,8 @@ final class ExtendedProtocol {
     void describe(FrontendMessage message) {
         if (namesPortal(message)) {
             String name = message.readString();
-            Optional<List<Field>> ofCursor = session.describeCursor(name);
-            if (ofCursor.isPresent() && !portals.containsKey(name)) {
-                describeRows(ofCursor, Formats.TEXT);
+            if (isDeclared(name)) {
+                describeRows(session.cursors().fieldsOf(name), Formats.TEXT);
             } else {
                 describeRows(portal(name).describe(), portal(name).formats());
             }
@@ -111,9 +113,30 @@ final class ExtendedProtocol {
     }
 
     void execute(FrontendMessage message, boolean endsBatch) {
-        if (!portal(message.readString()).execute(message.readInt(), endsBatch, replies)) {
+        String name = message.readString();
+        int rowLimit = message.readInt();
+        if (!(isDeclared(name) ? executeCursor(name, rowLimit) : portal(name).execute(rowLimit, endsBatch, replies))) {
             backend.begin('s').end();
         }
+    }
+
+    /** As {@link Portal#execute}. It is admitted as a FETCH would be. */
+    private boolean executeCursor(String name, int rowLimit) {
+        session.resume(
+                Prepared.parse("FETCH \"" + name.replace("\"", "\"\"") + '"', List.of(), memory::reserve)
+                        .getFirst(),
+                true);
+        Result.Rows rows = session.cursors().rowsOf(name);
+        long limit = rowLimit > 0 ? rowLimit : Long.MAX_VALUE;
+        long count = replies.dataRows(rows, Formats.TEXT, session.settings().timeZone(), limit);
+        if (count < limit) {
+            replies.complete(Optional.of(rows.tag().apply(count)));
+        }
+        return count < limit;
+    }
+
+    private boolean isDeclared(String name) {
+        return !portals.containsKey(name) && session.cursors().fieldsOf(name).isPresent();
     }
 
     void close(FrontendMessage message) {
@@ -189,7 +212,11 @@ final class ExtendedProtocol {
     }
 
     private void closePortal(String name) {
-        Optional.ofNullable(portals.get(name)).ifPresent(Portal::close);
+        if (isDeclared(name)) {
+            session.cursors().close(name);
+        } else {
+            Optional.ofNullable(portals.get(name)).ifPresent(Portal::close);
+        }
     }
 
     private static boolean namesPortal(FrontendMessage message) {

@@ -5,6 +5,7 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 /** A statement with its parameters, whose rows may be fetched in several parts. */
 final class Portal implements AutoCloseable {
     private final Session session;
+    private final String name;
     private final Prepared statement;
     private final List<Object> parameters;
     private final Formats formats;
@@ -28,6 +30,7 @@ final class Portal implements AutoCloseable {
 
     private Portal(
             Session session,
+            String name,
             Prepared statement,
             List<Object> parameters,
             Formats formats,
@@ -35,11 +38,15 @@ final class Portal implements AutoCloseable {
             Runnable whenClosed) {
         this.parameterBytes = parameterBytes;
         this.session = session;
+        this.name = name;
         this.statement = statement;
         this.parameters = parameters;
         this.formats = formats;
         this.closer = session.openPortal(statement, () -> {
             whenClosed.run();
+            if (isCursor()) {
+                session.cursors().forget(name);
+            }
             closeRows();
         });
     }
@@ -47,12 +54,13 @@ final class Portal implements AutoCloseable {
     /** As in PostgreSQL a query starts here, so that its rows are those of this moment. Anything else waits for Execute. */
     static Portal bind(
             Session session,
+            String name,
             Prepared statement,
             List<Object> parameters,
             Formats formats,
             long parameterBytes,
             Runnable whenClosed) {
-        var portal = new Portal(session, statement, parameters, formats, parameterBytes, whenClosed);
+        var portal = new Portal(session, name, statement, parameters, formats, parameterBytes, whenClosed);
         if (statement.isQuery()) {
             try {
                 portal.result = session.execute(statement, parameters, false);
@@ -62,7 +70,38 @@ final class Portal implements AutoCloseable {
                 }
             }
         }
+        if (portal.isCursor() && portal.result instanceof Result.Rows rows) {
+            session.cursors().addPortal(name, rows.fields(), portal.new RowsLeft());
+        }
         return portal;
+    }
+
+    private boolean isCursor() {
+        return statement.isQuery() && !name.isEmpty();
+    }
+
+    /** What FETCH and MOVE read. */
+    private final class RowsLeft implements RowCursor {
+        @Override
+        public Object[] next() {
+            spend();
+            Object[] row = ((Result.Rows) result).rows().next();
+            spent = false;
+            return row;
+        }
+
+        @Override
+        public void close() {
+            Portal.this.close();
+        }
+    }
+
+    private void spend() {
+        if (spent) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE, "the portal has failed or finished, and cannot be run");
+        }
+        spent = true;
     }
 
     long keptBytes() {
@@ -84,11 +123,10 @@ final class Portal implements AutoCloseable {
     /** A limit of zero is none. Gives false if the limit was reached, so that more rows may follow. */
     boolean execute(int rowLimit, boolean endsBatch, Replies replies) {
         session.resume(statement, result != null);
-        if (spent) {
-            throw new SqlException(
-                    SqlState.NOT_IN_PREREQUISITE_STATE, "the portal has failed or finished, and cannot be run");
+        if (isCursor()) {
+            session.cursors().finishLastFetch(name);
         }
-        spent = true;
+        spend();
         if (result == null) {
             result = session.execute(statement, parameters, endsBatch);
         }

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.session.syntax.Command;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
@@ -10,8 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The cursors of one transaction, by name. */
-final class DeclaredCursors {
+/** The cursors of one transaction, by name: those of DECLARE, and the named portals of queries. */
+public final class DeclaredCursors {
     private static final int MAX_CURSORS = 100;
 
     private final Map<String, Result.Rows> open = new HashMap<>();
@@ -19,14 +20,30 @@ final class DeclaredCursors {
     private final Map<String, FetchedRows> lastFetches = new HashMap<>();
 
     void declare(String name, long bytes, Supplier<Result.Rows> query) {
-        if (open.containsKey(name)) {
-            throw new SqlException(SqlState.DUPLICATE_PORTAL, "cursor \"" + name + "\" already exists");
-        }
-        if (open.size() >= MAX_CURSORS) {
+        requireUnused(name);
+        if (bytesByName.size() >= MAX_CURSORS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_CURSORS + " cursors open");
         }
         open.put(name, query.get());
         bytesByName.put(name, bytes);
+    }
+
+    public void requireUnused(String name) {
+        if (open.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_PORTAL, "cursor \"" + name + "\" already exists");
+        }
+    }
+
+    /** Lets FETCH, MOVE and CLOSE reach a portal's rows. Closing those must close the portal. */
+    public void addPortal(String name, List<Field> fields, RowCursor rows) {
+        open.put(name, new Result.Rows(fields, rows, count -> "SELECT " + count));
+    }
+
+    /** For Execute, which goes on after the rows of the last FETCH. The cursor stays open. */
+    public Result.Rows rowsOf(String name) {
+        Result.Rows cursor = get(name);
+        finishLastFetch(name);
+        return cursor;
     }
 
     long keptBytes() {
@@ -37,13 +54,12 @@ final class DeclaredCursors {
         return total;
     }
 
-    Optional<List<Field>> fieldsOf(String name) {
+    public Optional<List<Field>> fieldsOf(String name) {
         return Optional.ofNullable(open.get(name)).map(Result.Rows::fields);
     }
 
     Result fetch(Command.Fetch fetch) {
-        Result.Rows cursor = get(fetch.cursor());
-        finishLastFetch(fetch.cursor());
+        Result.Rows cursor = rowsOf(fetch.cursor());
         var rows = new FetchedRows(cursor.rows(), fetch.count());
         lastFetches.put(fetch.cursor(), rows);
         return fetch.discards()
@@ -51,7 +67,7 @@ final class DeclaredCursors {
                 : new Result.Rows(cursor.fields(), rows, count -> "FETCH " + count);
     }
 
-    private void finishLastFetch(String name) {
+    public void finishLastFetch(String name) {
         try {
             Optional.ofNullable(lastFetches.remove(name)).ifPresent(FetchedRows::detach);
         } catch (RuntimeException failure) {
@@ -61,8 +77,13 @@ final class DeclaredCursors {
         }
     }
 
-    void close(String name) {
+    public void close(String name) {
         get(name).rows().close();
+        forget(name);
+    }
+
+    /** For a portal that has closed by itself. */
+    public void forget(String name) {
         open.remove(name);
         bytesByName.remove(name);
         lastFetches.remove(name);

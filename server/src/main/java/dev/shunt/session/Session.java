@@ -129,7 +129,7 @@ public final class Session implements AutoCloseable {
             case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
             case Command.Show show -> Optional.of(fieldsOf(show));
             case Command.Explain _ -> Optional.of(PLAN_FIELDS);
-            case Command.Fetch fetch when !fetch.discards() -> describeCursor(fetch.cursor());
+            case Command.Fetch fetch when !fetch.discards() -> cursors().fieldsOf(fetch.cursor());
             case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
             case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
             case Command.Administer _ -> Optional.of(REPLY_FIELDS);
@@ -137,9 +137,8 @@ public final class Session implements AutoCloseable {
         };
     }
 
-    /** The columns of a cursor that has been declared. */
-    public Optional<List<Field>> describeCursor(String name) {
-        return block.cursors().fieldsOf(name);
+    public DeclaredCursors cursors() {
+        return block.cursors();
     }
 
     /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
 
 /** When a portal starts and ends, and what else depends on the order of a connection's messages. */
@@ -165,10 +164,44 @@ class PortalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Cursors and portals have separate names", withExceptions = AssertionError.class)
-    void executeReachesADeclaredCursor() throws IOException {
+    void executeAndCloseReachADeclaredCursor() throws IOException {
         query("BEGIN; DECLARE c CURSOR FOR " + IDS);
-        assertThat(execute("c", 0)).isEqualTo("DDDCZ:T");
+        assertThat(execute("c", 1)).isEqualTo("DsZ:T");
+        query("MOVE 1 IN c");
+        assertThat(execute("c", 0)).isEqualTo("DCZ:T");
+        assertThat(execute("c", 0)).isEqualTo("CZ:T");
+        client.send('C', 'P', "c");
+        assertThat(query("FETCH c")).isEqualTo("3E(34000)Z:E");
+    }
+
+    @Test
+    void aDeclaredCursorGivesNoRowsInAFailedTransaction() throws IOException {
+        query("BEGIN; DECLARE c CURSOR FOR " + IDS + "; SAVEPOINT s; SELECT 1 / 0");
+        assertThat(execute("c", 0)).isEqualTo("E(25P02)Z:E");
+    }
+
+    @Test
+    void moveFetchAndCloseReachAPortal() throws IOException {
+        query("BEGIN; INSERT INTO item (id) VALUES (4), (5)");
+        bind("p", IDS);
+        assertThat(query("MOVE FORWARD 1 p")).isEqualTo("CZ:T");
+        bind("part", "FETCH 2 FROM p");
+        assertThat(execute("part", 1)).isEqualTo("DsZ:T");
+        assertThat(execute("p", 0)).isEqualTo("DDCZ:T");
+        assertThat(execute("part", 0)).isEqualTo("DCZ:T");
+        assertThat(query("FETCH ALL FROM p")).isEqualTo("TCZ:T");
+        query("CLOSE p");
+        assertThat(execute("p", 0)).isEqualTo("E(34000)Z:E");
+    }
+
+    @Test
+    void aPortalAndACursorCannotShareAName() throws IOException {
+        query("BEGIN; DECLARE c CURSOR FOR " + IDS);
+        bind("p", IDS);
+        query("SAVEPOINT s");
+        assertThat(query("DECLARE p CURSOR FOR " + IDS)).isEqualTo("E(42P03)Z:E");
+        query("ROLLBACK TO s");
+        assertThat(client.prepare("c", IDS).send('S').replies()).isEqualTo("1E(42P03)Z:E");
     }
 
     @ParameterizedTest
