@@ -15,7 +15,7 @@ Each has a line at the end of the engine's `queries.sql` or of `expressions/case
 | `x IN (column, 'literal')` | All had one type | Each is compared by itself, where that can matter |
 | A date as an interval | Years, months and negative seconds | `22007` |
 
-## What a definition may still have
+## What a definition could still have
 A live view's text is bound again at every change, and must go on loading. So these, which PostgreSQL refuses and a statement here refuses too,
 keep their old meaning in a definition:
 
@@ -25,7 +25,12 @@ keep their old meaning in a definition:
 - a literal in an `IN` list that only another item's type can read;
 - a literal date as an interval.
 
-`GraphReaderTest` holds these.
+That leniency is gone. It applied to new views too, so `marts.t.id` bound to `staging.t` in one. The binder is now strict, and an upgrade or a
+restore rewrites these and a second subscript into text that says what the old build did (`MisreadSql`).
+
+We could have kept the lenient binder in the module `upgrade`, and had it note its edits. That is a second binder to keep for good. Instead the strict one's
+errors name the places, so valid text is never touched, and only the remedy for each error is old code. Where an error does not say enough, a trial does:
+which of two equal literals is the interval, which `ORDER BY` needs its `COLLATE` removed, and where a subscript's operand starts.
 
 ## A second subscript, and parameters of `substring`
 **Found by** a tester of the clients.
@@ -37,9 +42,8 @@ keep their old meaning in a definition:
 | `substring(s FROM $1 FOR $2)`, untyped | A pattern and an escape | They were numbers. Only two literals were looked for |
 
 **Fix.** All are refused by name, with `0A000`. So is a view that is new or edited and has such a subscript; a restore is spared.
-`StatementBinderTest` and `PlanningAllowanceTest.aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView` show it.
+`StatementBinderTest` shows it.
 
 **Cost.** A client that sent both numbers of `substring` untyped must cast one, as it must for PostgreSQL.
 
-**What is left.** A view that is live with such a subscript keeps its meaning, and nothing is built again. PostgreSQL's meaning gives the column another type,
-so the view itself, as with `a[2:][1] + 1`, or one that reads it could stop loading. `GraphReaderTest.aLiveViewsSecondSubscriptIsOfASecondDimension` shows it.
+**Later.** A view that is live with such a subscript is rewritten to `(a[2:])[1]`, as PostgreSQL's meaning would give the column another type. `MisreadSqlTest` shows it.

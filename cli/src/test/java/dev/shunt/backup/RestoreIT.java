@@ -65,6 +65,15 @@ class RestoreIT {
     }
 
     @Test
+    void sqlThatAnEarlierReleaseMisreadKeepsItsRows() throws IOException, SQLException {
+        restore("""
+                CREATE TABLE t (id INT PRIMARY KEY, a INT[]);
+                CREATE VIEW v AS SELECT nowhere.t.id, a[2:][1] + 1 AS second FROM t;
+                """, "1\t{10,20,30}\n");
+        assertThat(query("TABLE v")).containsExactly(List.of("1", "21"));
+    }
+
+    @Test
     @Tag("long")
     void aViewThatIsTooLargeToFillIsSetAsideAgain() throws IOException, SQLException {
         restore(

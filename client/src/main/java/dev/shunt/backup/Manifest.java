@@ -1,6 +1,7 @@
 package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.algebra.SourceFile;
 import java.util.List;
 
 /**
@@ -19,6 +20,18 @@ public record Manifest(
 
     public long bytes() {
         return pieces.stream().mapToLong(Piece::bytes).sum();
+    }
+
+    Manifest withGraph(List<SourceFile> graph) {
+        var restated = new Backup.Contents(
+                contents.point(),
+                contents.version(),
+                graph,
+                contents.tables(),
+                contents.hasFailingViews(),
+                contents.sources(),
+                contents.users());
+        return new Manifest(format, id, takenAtMillis, restated, slots, pieces);
     }
 
     long rowsOf(String table) {

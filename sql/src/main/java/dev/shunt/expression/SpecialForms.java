@@ -62,18 +62,10 @@ final class SpecialForms {
             Overloads.choose(Function.EQUAL, List.of(value, item));
         }
         Type type = commonType(arguments).unconstrained();
-        if (type.kind() == Kind.REAL || types(arguments).stream().anyMatch(each -> each.kind() == Kind.CHAR)) {
+        if (type.kind() == Kind.REAL
+                || types(arguments).stream().anyMatch(each -> each.kind() == Kind.CHAR)
+                || mixesKinds(arguments, type)) {
             return oneByOne(typing, value, arguments.subList(1, arguments.size()));
-        }
-        if (mixesKinds(arguments, type)) {
-            try {
-                return oneByOne(typing, value, arguments.subList(1, arguments.size()));
-            } catch (SqlException unreadable) {
-                // PostgreSQL refuses a literal that only the common type can read, but a live view may have one.
-                if (!typing.lenient()) {
-                    throw unreadable;
-                }
-            }
         }
         return new Call(Function.IN, typing.arguments(arguments, type), Type.BOOLEAN);
     }

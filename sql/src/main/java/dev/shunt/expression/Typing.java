@@ -20,15 +20,10 @@ import java.util.Optional;
  * beside BIGINT, or VARCHAR beside TEXT.
  *
  * @param literalZone where a literal without a zone is read. A prepared statement keeps the one in which it was written.
- * @param lenient whether to take the mistakes that an earlier release accepted, as a live definition must go on loading
  */
-public record Typing(Zone zone, Zone literalZone, boolean lenient) {
+public record Typing(Zone zone, Zone literalZone) {
     public Typing(Zone zone) {
         this(zone, zone);
-    }
-
-    public Typing(Zone zone, Zone literalZone) {
-        this(zone, literalZone, false);
     }
 
     public static boolean hasFunction(String name) {
@@ -121,13 +116,8 @@ public record Typing(Zone zone, Zone literalZone, boolean lenient) {
                 .toList();
     }
 
-    /** Earlier releases read a date as an interval of years, months and negative seconds. */
     private Expression coerce(Expression value, Type type, Context context) {
-        Expression readable =
-                lenient && type.kind() == Kind.INTERVAL && value instanceof Constant(String text, Type written)
-                        ? new Constant(text.replaceAll("(\\d-\\d+)-", "$1 -"), written)
-                        : value;
-        return new Coercions(zone, literalZone, context).coerce(readable, type);
+        return new Coercions(zone, literalZone, context).coerce(value, type);
     }
 
     private Expression prefix(String symbol, Expression operand) {

@@ -4,7 +4,6 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.value.SqlException;
 import java.util.List;
 
 /** A definition, and the file that holds it. */
@@ -21,9 +20,8 @@ record Declaration(SourceFile file, Definition definition) {
         return place(file, definition.name().offset());
     }
 
-    SqlException located(SourceError error) {
-
-        return new SqlException(error.state(), place(file, error.offset()) + ": " + error.getMessage());
+    String placeOf(SourceError error) {
+        return place(file, error.offset());
     }
 
     private static String place(SourceFile file, int offset) {

@@ -6,7 +6,6 @@ import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Typing;
 import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Clause;
@@ -37,8 +36,8 @@ import java.util.Optional;
 final class DefinitionBinder {
     private final Environment environment;
 
-    DefinitionBinder(Schema schema, Zone zone, boolean lenient) {
-        this.environment = Environment.of(Binding.ofDefinition(schema, new Typing(zone, zone, lenient)));
+    DefinitionBinder(Schema schema, Zone zone) {
+        this.environment = Environment.of(Binding.ofDefinition(schema, zone));
     }
 
     /** A view that is live or restored must load, also in a form that a new one may not have. */
@@ -57,7 +56,7 @@ final class DefinitionBinder {
         }
         return new BoundView(
                 new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql()),
-                environment.binding().typing().lenient() || needless.isPresent());
+                needless.isPresent());
     }
 
     TableDefinition table(Definition.Table table, BindingMeter meter) {

@@ -3,6 +3,7 @@ package dev.shunt.sql;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -15,14 +16,15 @@ final class GraphErrors {
     private record Place(String path, int offset) {}
 
     /** The first error at each place, in the order found. */
-    private final Map<Place, SqlException> errors = new LinkedHashMap<>();
+    private final Map<Place, Mistake> errors = new LinkedHashMap<>();
 
     private int unlisted;
 
     void add(Declaration declaration, SourceError error) {
         if (errors.size() < MOST_LISTED) {
-            errors.computeIfAbsent(
-                    new Place(declaration.file().path(), error.offset()), _ -> declaration.located(error));
+            errors.putIfAbsent(
+                    new Place(declaration.file().path(), error.offset()),
+                    new Mistake(declaration.file(), declaration.definition(), error));
         } else {
             unlisted++;
         }
@@ -38,12 +40,15 @@ final class GraphErrors {
         }
     }
 
+    List<Mistake> mistakes() {
+        return List.copyOf(errors.values());
+    }
+
     void throwIfAny() {
         if (!errors.isEmpty()) {
-            String lines =
-                    errors.values().stream().map(SqlException::getMessage).collect(Collectors.joining("\n"));
+            String lines = errors.values().stream().map(Mistake::message).collect(Collectors.joining("\n"));
             throw new SqlException(
-                    errors.values().iterator().next().state(),
+                    errors.values().iterator().next().error().state(),
                     lines + (unlisted == 0 ? "" : "\n... and " + unlisted + " more"));
         }
     }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Reads and checks a graph's files. An instance remembers the graph that it last read, and is safe from any thread. A
@@ -53,8 +52,21 @@ public final class GraphReader {
     }
 
     /** The meter is told of every definition, also of those that need not be bound again. */
-    public synchronized Graph read(List<SourceFile> files, BindingMeter meter) {
+    public Graph read(List<SourceFile> files, BindingMeter meter) {
         var errors = new GraphErrors();
+        Graph graph = read(files, meter, errors);
+        errors.throwIfAny();
+        return graph;
+    }
+
+    /** The errors with which {@link #read} fails, up to the number that it lists. */
+    public List<Mistake> mistakesIn(List<SourceFile> files) {
+        var errors = new GraphErrors();
+        read(files, BindingMeter.NONE, errors);
+        return errors.mistakes();
+    }
+
+    private synchronized Graph read(List<SourceFile> files, BindingMeter meter, GraphErrors errors) {
         List<Declaration> declarations = DependencyOrder.of(parse(files, errors), errors::add);
         Zone zone = zoneOf(declarations, errors);
         var schema = new GrowingSchema();
@@ -65,11 +77,7 @@ public final class GraphReader {
         for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
                 case Definition.Table table ->
-                    errors.attempt(
-                                    declaration,
-                                    () -> strictlyIfNew(
-                                            meter.isNew(table.name().text()),
-                                            lenient -> new DefinitionBinder(schema, zone, lenient).table(table, meter)))
+                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, meter))
                             .ifPresent(bound -> {
                                 tables.add(bound);
                                 schema.add(bound);
@@ -88,8 +96,9 @@ public final class GraphReader {
                 case Definition.TimeZone _, Definition.Faulty _ -> {}
             }
         }
-        errors.throwIfAny();
-        boundViews = stillBound;
+        if (errors.mistakes().isEmpty()) {
+            boundViews = stillBound;
+        }
         if (views.stream().anyMatch(view -> ClockTables.isNeededBy(view.query()))) {
             tables.add(ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
             views.addFirst(ClockTables.VIEW);
@@ -97,27 +106,15 @@ public final class GraphReader {
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 
-    /** A definition that is live may have a mistake that an earlier release accepted, and must go on loading. */
-    private static <T> T strictlyIfNew(boolean isNew, Function<Boolean, T> binding) {
-        try {
-            return binding.apply(false);
-        } catch (SourceError error) {
-            if (isNew) {
-                throw error;
-            }
-            return binding.apply(true);
-        }
-    }
-
     /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
-    private BoundView withinLimits(Definition.View view, boolean isNew, Schema schema, Zone zone, boolean lenient) {
+    private BoundView withinLimits(Definition.View view, boolean isNew, Schema schema, Zone zone) {
         try {
-            return new DefinitionBinder(schema, zone, lenient).view(view, isNew, subqueries);
+            return new DefinitionBinder(schema, zone).view(view, isNew, subqueries);
         } catch (SourceError error) {
             if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries.compareTo(Subqueries.UNGUARDED) >= 0) {
                 throw error;
             }
-            return new DefinitionBinder(schema, zone, lenient).view(view, isNew, Subqueries.UNGUARDED);
+            return new DefinitionBinder(schema, zone).view(view, isNew, Subqueries.UNGUARDED);
         }
     }
 
@@ -133,10 +130,7 @@ public final class GraphReader {
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
                         .filter(known -> !(isNew && known.isRefusedIfNew()))
-                        .or(() -> errors.attempt(
-                                declaration,
-                                () -> strictlyIfNew(
-                                        isNew, lenient -> withinLimits(view, isNew, schema, context.zone, lenient))));
+                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, isNew, schema, context.zone)));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

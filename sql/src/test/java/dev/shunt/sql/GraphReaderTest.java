@@ -18,8 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GraphReaderTest {
     private static final SourceFile ORDERS =
@@ -149,32 +147,5 @@ class GraphReaderTest {
 
     private Graph read(String text) {
         return reader.read(List.of(new SourceFile("b/test.sql", text), ORDERS));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT elsewhere.t.id FROM t",
-                "SELECT public.t.id FROM t AS t",
-                "SELECT upper(s) AS s FROM t GROUP BY 1 ORDER BY s COLLATE \"C\" LIMIT 1",
-                "SELECT substring(s FROM '2' FOR '10') FROM t",
-                "SELECT id IN (id * 1.5, '1.5') FROM t",
-                "SELECT '2024-03-10' + interval '1 day' FROM t"
-            })
-    void aMistakeThatAnEarlierReleaseAcceptedStillLoads(String query) {
-        String text = "CREATE TABLE t (id INT PRIMARY KEY, s TEXT); CREATE VIEW v AS " + query;
-        assertThat(new GraphReader()
-                        .read(List.of(new SourceFile("graph.sql", text)))
-                        .views())
-                .hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail("A live view keeps the meaning that an earlier release gave it, as its readers depend on the type")
-    void aLiveViewsSecondSubscriptIsOfASecondDimension() {
-        String text = "CREATE TABLE t (a INT[]); CREATE VIEW v AS SELECT a[2:][1] AS x FROM t";
-        Graph graph = reader.read(List.of(new SourceFile("graph.sql", text)));
-        assertThat(graph.views().getFirst().fields().getFirst().type().kind().isArray())
-                .isTrue();
     }
 }

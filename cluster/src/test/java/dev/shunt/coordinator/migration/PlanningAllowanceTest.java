@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,28 +77,6 @@ class PlanningAllowanceTest {
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("over 60 s");
         assertThat(apply(AMPLE, SMALL + subqueries(2)).views()).containsOnlyKeys("small", "large");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            (ARRAY[a, b])[2:][1] + 1 AS n FROM t; more than one subscript
-            id AS n FROM t m WHERE EXISTS (SELECT 1 FROM t WHERE public.t.id = marts.t.id); FROM-clause entry
-            a + 1 AS a, 1 AS n FROM t GROUP BY 1 ORDER BY a COLLATE "C" LIMIT 1; must appear in the GROUP BY
-            substring(a::text FROM '2' FOR '10') AS n FROM t; SUBSTRING
-            id IN (id * 1.5, '1.5') AS n FROM t; invalid input syntax for type integer
-            '2024-03-10' + interval '1 day' AS n FROM t; invalid input syntax for type interval
-            """)
-    void aFormThatEarlierReleasesMisreadIsRefusedOnlyInANewView(String query, String message) {
-        String graph = SMALL + "CREATE VIEW v AS SELECT " + query + ";";
-        planner.read(List.of(new SourceFile("graph.sql", graph)));
-        assertThatThrownBy(() -> apply(AMPLE, graph)).hasMessageContaining(message);
-
-        var restoring = new PlanningAllowance(1 << 30, ThreadMeter.NONE);
-        apply(restoring, RESTORING + graph);
-        apply(restoring, graph);
-
-        assertThat(apply(AMPLE, graph + "CREATE VIEW later AS SELECT n FROM v;").views())
-                .containsOnlyKeys("small", "v", "later");
     }
 
     /** A restore takes rows of a sixteenth of the heap, and defaults may have made them. */

@@ -11,6 +11,7 @@ import dev.shunt.sql.decorrelate.StandIns;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +40,8 @@ public final class Binding {
         this.execution = execution;
     }
 
-    public static Binding ofDefinition(Schema schema, Typing typing) {
-        return new Binding(schema, typing, new Parameters(List.of()), Optional.empty());
+    public static Binding ofDefinition(Schema schema, Zone zone) {
+        return new Binding(schema, new Typing(zone), new Parameters(List.of()), Optional.empty());
     }
 
     public static Binding ofStatement(Schema schema, Typing typing, List<Type> parameterTypes, Execution execution) {

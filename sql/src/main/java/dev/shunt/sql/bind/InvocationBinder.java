@@ -80,10 +80,7 @@ final class InvocationBinder {
                 return scalar(Expr.Invocation.plain(
                         call.offset(), name, List.of(call.arguments().getFirst(), similar)));
             }
-            // A view that an earlier release accepted, taking them for numbers, must go on loading.
-            if (!binding.typing().lenient()) {
-                throw SourceError.unsupported(call.offset(), "SUBSTRING with this pattern and escape");
-            }
+            throw SourceError.unsupported(call.offset(), "SUBSTRING with this pattern and escape");
         }
         List<Expression> given = terms.bind(call.arguments());
         if (name.equals("substring") && given.size() == 3 && areUntypedParameters(given.subList(1, 3))) {

@@ -14,7 +14,6 @@ import dev.shunt.value.Type;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Binds a query: its WITH clause, its body, and its ORDER BY and LIMIT. */
 public final class QueryBinder {
@@ -29,28 +28,13 @@ public final class QueryBinder {
         Environment environment = declare(query.with(), outer);
         Page page = Page.of(query, environment);
         BoundQuery bound = switch (query.body()) {
-            case Query.Select select -> select(select, query.order(), page, environment);
+            case Query.Select select -> new SelectBinder(select, environment).bind(query.order(), page);
             case Query.Combination combination -> ordered(combine(combination, environment), query.order(), page);
             case Query.Values values -> ordered(new ValuesBinder(values, environment).bind(), query.order(), page);
         };
         outer.binding().expansion().check(bound.offset(), bound.relation());
         page.requireDetermined(query, bound.relation(), outer.binding());
         return bound;
-    }
-
-    private static BoundQuery select(Query.Select select, List<Ordering> orderBy, Page page, Environment environment) {
-        try {
-            return new SelectBinder(select, environment, true).bind(orderBy, page);
-        } catch (SourceError error) {
-            // Earlier releases took a name with COLLATE for the output column. A view that needs that must go on
-            // loading.
-            boolean collated = Stream.concat(orderBy.stream().map(Ordering::value), select.distinctOn().stream())
-                    .anyMatch(Expr.Collated.class::isInstance);
-            if (!collated || !environment.binding().typing().lenient()) {
-                throw error;
-            }
-            return new SelectBinder(select, environment, false).bind(orderBy, page);
-        }
     }
 
     /** Each WITH query is bound once, and stands in every place that names it. */

@@ -28,11 +28,9 @@ final class SelectBinder {
     private final Outputs outputs;
     private final Pipeline pipeline;
     private final boolean nested;
-    private final boolean collatedMeansInput;
 
-    SelectBinder(Query.Select select, Environment environment, boolean collatedMeansInput) {
+    SelectBinder(Query.Select select, Environment environment) {
         this.nested = environment.enclosing().isPresent();
-        this.collatedMeansInput = collatedMeansInput;
         this.select = select;
         this.block = new SelectScope(environment, new FromBinder(environment).bind(select.from()), select.windows());
         this.terms = new TermBinder(block);
@@ -185,9 +183,7 @@ final class SelectBinder {
 
     /** A bare name in ORDER BY means an output column if it can. With COLLATE it is no longer bare. */
     private Expression sortKey(Expr term) {
-        boolean isInput = collatedMeansInput
-                && term instanceof Expr.Collated
-                && input(term).isPresent();
+        boolean isInput = term instanceof Expr.Collated && input(term).isPresent();
         Optional<Expression> output = isInput ? Optional.empty() : outputs.find(term);
         Expression value = output.orElseGet(() -> terms.bind(term, Clause.ORDER_BY));
         return block.binding().settled(term.offset(), value);

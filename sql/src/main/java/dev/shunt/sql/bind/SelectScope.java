@@ -63,7 +63,7 @@ public final class SelectScope {
     Expression column(Expr.Reference reference) {
         int offset = reference.offset();
         String name = reference.column();
-        Optional<Expr.Qualifier> qualifier = reference.table().map(this::effective);
+        Optional<Expr.Qualifier> qualifier = reference.table();
         for (SelectScope owner : visibleBlocks()) {
             Namespace names = owner.source.names();
             Optional<Range> range = qualifier.flatMap(names::range);
@@ -97,7 +97,7 @@ public final class SelectScope {
             }
             return borrow(this, Namespace.shown(source.names().columns()), star.offset());
         }
-        Expr.Qualifier qualifier = effective(star.table().get());
+        Expr.Qualifier qualifier = star.table().get();
         for (SelectScope owner : visibleBlocks()) {
             Optional<Range> range = owner.source.names().range(qualifier);
             if (range.isPresent()) {
@@ -186,18 +186,6 @@ public final class SelectScope {
 
     int offsetOf(Expression column) {
         return mentions.getOrDefault(column, 0);
-    }
-
-    /**
-     * Earlier releases ignored a column's schema, so a live view may name one that fits no table in its query. That view must
-     * go on loading, so in a definition such a schema is still passed over.
-     */
-    private Expr.Qualifier effective(Expr.Qualifier written) {
-        boolean passedOver = written.table().isPresent()
-                && binding().typing().lenient()
-                && visibleBlocks().stream()
-                        .allMatch(owner -> owner.source.names().range(written).isEmpty());
-        return passedOver ? new Expr.Qualifier(written.name(), Optional.empty()) : written;
     }
 
     private List<SelectScope> visibleBlocks() {

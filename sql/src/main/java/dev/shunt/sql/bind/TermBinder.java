@@ -160,9 +160,7 @@ public final class TermBinder {
 
     private Expression subscript(Expr.Subscript subscript) {
         Expression array = bind(subscript.array());
-        if (subscript.continued()
-                && array.type().kind().isArray()
-                && !binding.typing().lenient()) {
+        if (subscript.continued() && array.type().kind().isArray()) {
             // The next bracket is of a second dimension, and not of this one's result.
             throw SourceError.unsupported(subscript.offset(), "more than one subscript of an array");
         }
