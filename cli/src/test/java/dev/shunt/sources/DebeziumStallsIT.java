@@ -406,7 +406,8 @@ class DebeziumStallsIT {
         var topics = new TreeMap<String, String>();
         Arrays.stream(tables).forEach(table -> topics.put(connector + "_" + table, connector + ".public." + table));
         SourceSpec.Kafka kafka = Json.read(
-                "{\"brokers\":\"%s\",\"format\":\"debezium\",\"filtered\":%s}".formatted(broker.address(), isFiltered),
+                "{\"brokers\":\"%s\",\"format\":\"debezium\",\"follows\":\"topic\",\"filtered\":%s}"
+                        .formatted(broker.address(), isFiltered),
                 SourceSpec.Kafka.class);
         rig.declare(Map.of("source", new SourceSpec(topics, Optional.empty(), Optional.empty(), Optional.of(kafka))));
     }

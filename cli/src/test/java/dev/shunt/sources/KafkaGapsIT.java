@@ -318,7 +318,7 @@ class KafkaGapsIT {
 
         follow("belated", Format.DEBEZIUM);
         assertThat(firstRowOnceAllIsRead("belated")).isEqualTo("1 3 old");
-        rig.declare(Map.of());
+        rig.forgetAll();
         rig.query("DELETE FROM belated RETURNING id");
         follow("belated", Format.DEBEZIUM);
         rig.admin.resetSource("source");

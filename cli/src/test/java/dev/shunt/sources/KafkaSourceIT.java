@@ -359,8 +359,8 @@ class KafkaSourceIT {
     @Test
     void rowsWithoutAKeyThatMayBeOfItsRecordsKeepATopicFromBeingReadAgain() throws Exception {
         broker.createTopic("mixed", 1);
-        follow("mixed", Format.JSON, Optional.empty());
         rig.query("INSERT INTO mixed VALUES (1) RETURNING id");
+        follow("mixed", Format.JSON, Optional.empty());
         rig.admin.resetSource("source");
         rig.await("source", State.STOPPED, "delete its rows first");
     }

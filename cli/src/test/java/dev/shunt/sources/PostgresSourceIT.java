@@ -2,6 +2,7 @@ package dev.shunt.sources;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
@@ -41,6 +42,8 @@ class PostgresSourceIT {
             CREATE TABLE parted (id INT PRIMARY KEY);
             CREATE TABLE huge (id INT PRIMARY KEY, body TEXT);
             CREATE TABLE guarded (id INT PRIMARY KEY);
+            CREATE TABLE owned (id INT PRIMARY KEY);
+            CREATE TABLE planned (id INT PRIMARY KEY);
             """;
     private static final String LARGE_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n)";
 
@@ -191,8 +194,64 @@ class PostgresSourceIT {
         rig.admin.resetSource("source");
         rig.await("source", State.STREAMING, "");
         upstream.execute("ALTER TABLE occupied RENAME amount TO total; INSERT INTO occupied VALUES (1, 1)");
-        rig.await("source", State.STOPPED, "no longer sends column amount");
+        rig.await("source", State.STOPPED, "has no amount for column amount");
         rig.awaitRows("SELECT id FROM occupied");
+    }
+
+    @Test
+    void clientsWriteToASourcesTableOnlyToClearTheWayForItOrOnceItIsForgotten() throws SQLException {
+        upstream.execute("CREATE TABLE owned (id INT PRIMARY KEY); INSERT INTO owned VALUES (1)");
+        try (Connection shunt = rig.cluster.connect(0)) {
+            Postgres.execute(shunt, "INSERT INTO owned VALUES (9)");
+            rig.declare(Map.of("source", upstream.source(Optional.empty(), "owned")));
+            rig.await("source", State.STOPPED, "already holds rows");
+            Postgres.execute(shunt, "DELETE FROM owned");
+            rig.declare(Map.of("source", upstream.source(Optional.of("rejects"), "owned")));
+            rig.await("source", State.STREAMING, "");
+
+            for (String write : List.of(
+                    "DELETE FROM owned WHERE id = 1",
+                    "UPDATE owned SET id = 2",
+                    "INSERT INTO early VALUES (77, 0); INSERT INTO owned VALUES (2)",
+                    "INSERT INTO owned SELECT generate_series(2, 150000)")) {
+                assertThatThrownBy(() -> Postgres.execute(shunt, write)).hasMessageContaining("follows source source");
+            }
+            Postgres.execute(shunt, "DELETE FROM rejects WHERE source = 'none'");
+            rig.declare(Map.of());
+            assertThatThrownBy(() -> Postgres.execute(shunt, "DELETE FROM owned"))
+                    .hasMessageContaining("reset-source");
+            rig.awaitRows("SELECT id FROM owned UNION ALL SELECT id FROM early WHERE id = 77", "1");
+
+            rig.admin.resetSource("source");
+            Postgres.execute(shunt, "INSERT INTO owned VALUES (2)");
+            rig.awaitRows("SELECT id FROM owned ORDER BY id", "1", "2");
+        }
+    }
+
+    @Test
+    void aColumnThatTheServerLacksFailsThePlanAndChangesNothing() throws IOException {
+        upstream.execute("CREATE TABLE planned (id INT PRIMARY KEY)");
+        Path graph = rig.cluster.graph(GRAPH);
+        Files.writeString(graph.resolve("shunt.toml"), """
+                [sources.source]
+                tables = { planned = "public.planned" }
+                postgres = { url = "%s", user = "postgres", publication = "everything" }
+                """.formatted(upstream.url()));
+        assertThat(rig.cluster
+                        .shunt("apply", graph.toString(), "--yes", "--track")
+                        .exit())
+                .isZero();
+        long version = rig.admin.status().liveVersion();
+
+        Files.writeString(
+                graph.resolve("graph.sql"),
+                GRAPH.replace("planned (id INT PRIMARY KEY", "planned (id INT PRIMARY KEY, typo INT"));
+        for (LocalCluster.Result refused : List.of(
+                rig.cluster.shunt("plan", graph.toString()), rig.cluster.shunt("apply", graph.toString(), "--yes"))) {
+            assertThat(refused.exit()).isNotZero();
+            assertThat(refused.err()).contains("public.planned on the server has no typo");
+        }
+        assertThat(rig.admin.status().liveVersion()).isEqualTo(version);
     }
 
     @Test

@@ -148,7 +148,7 @@ class SourceTruthIT {
     void rowsThatChangeOnTheServerUnannouncedAreCopiedAgain() throws SQLException {
         try (var upstream = new Upstream()) {
             upstream.execute("""
-                    CREATE TABLE orders (id INT PRIMARY KEY, amount INT) PARTITION BY RANGE (id);
+                    CREATE TABLE orders (id INT PRIMARY KEY, amount INT, note TEXT) PARTITION BY RANGE (id);
                     CREATE TABLE low PARTITION OF orders FOR VALUES FROM (0) TO (10);
                     CREATE TABLE high PARTITION OF orders FOR VALUES FROM (10) TO (20);
                     CREATE TABLE tallies (id INT PRIMARY KEY, amount INT);
@@ -163,7 +163,7 @@ class SourceTruthIT {
                 upstream.execute(change);
                 rig.awaitSame(upstream, "SELECT id FROM orders ORDER BY id");
             }
-            upstream.execute("ALTER TABLE orders ADD note TEXT DEFAULT 'from the start'");
+            upstream.execute("ALTER TABLE orders DROP note, ADD note TEXT DEFAULT 'from the start'");
             rig.awaitSame(upstream, ALL);
             upstream.execute("ALTER TABLE tallies ALTER amount TYPE INT USING amount + 1");
             rig.awaitSame(upstream, "TABLE tallies");

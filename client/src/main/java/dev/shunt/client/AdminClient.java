@@ -10,7 +10,6 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.SourceApi;
-import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
@@ -28,7 +27,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -268,9 +266,12 @@ public final class AdminClient implements AutoCloseable {
         return call(command, request, PLANNING);
     }
 
-    /** Changes nothing, but fails as declaring them would, also for want of the right to. */
-    public void checkSources(Map<String, SourceSpec> sources) {
-        var _ = call(SourceApi.DECLARE_SOURCES, new SourceApi.DeclareSources(sources, true), PLANNING);
+    /** Changes nothing, but fails if declaring them would, also for want of the right to, or if one would then stop. */
+    public void checkSources(SourceApi.CheckSources request) {
+        var _ = call(
+                request.sources().isPresent() ? SourceApi.CHECK_SOURCES : SourceApi.CHECK_FOLLOWED_TABLES,
+                request,
+                PLANNING);
     }
 
     public SourceApi.SourceChanges resetSource(String name) {

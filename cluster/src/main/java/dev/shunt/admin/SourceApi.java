@@ -1,8 +1,10 @@
 package dev.shunt.admin;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.security.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Declares the change feeds from other systems. */
 public interface SourceApi {
@@ -14,12 +16,23 @@ public interface SourceApi {
     Procedure<DeclareSources, SourceChanges> DECLARE_SOURCES =
             new Procedure<>("declare_sources", Role.ADMIN, DeclareSources.class, SourceChanges.class);
 
+    /** A dry run that also asks the origins, and fails if a source would stop. For admins, as it reaches any address. */
+    Procedure<CheckSources, SourceChanges> CHECK_SOURCES =
+            new Procedure<>("check_sources", Role.ADMIN, CheckSources.class, SourceChanges.class);
+
+    /** As {@link #CHECK_SOURCES}, but always of the sources that are declared now. */
+    Procedure<CheckSources, SourceChanges> CHECK_FOLLOWED_TABLES =
+            new Procedure<>("check_followed_tables", Role.MIGRATE, CheckSources.class, SourceChanges.class);
+
     /** Makes the source forget its position. */
     Procedure<ResetSource, SourceChanges> RESET_SOURCE =
             new Procedure<>("reset_source", Role.ADMIN, ResetSource.class, SourceChanges.class);
 
     /** All the sources that there are to be. A dry run only says what would change. */
     record DeclareSources(Map<String, SourceSpec> sources, boolean dryRun) {}
+
+    /** {@code definitions} are to replace or join the live ones. Without {@code sources}, those stay as they are. */
+    record CheckSources(Optional<Map<String, SourceSpec>> sources, List<SourceFile> definitions) {}
 
     record ResetSource(String name) {}
 

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** What the coordinator knows of sources: they run on its node for as long as it leads, and it passes on commands. */
 public interface SourceHost {
@@ -15,6 +16,12 @@ public interface SourceHost {
 
     /** Takes those of the live version, and the age of the oldest commit that cannot be read yet. Does not block. */
     List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor);
+
+    /** For each table that only a source may write, that source. Does not block. */
+    Map<String, String> followedTables(Catalog live);
+
+    /** Blocks while it asks the origins. */
+    SourceApi.SourceChanges check(SourceApi.CheckSources request);
 
     /** Blocks until the log has the change. */
     SourceApi.SourceChanges declare(SourceApi.DeclareSources request);

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Sources run on real threads against real servers, so a simulated cluster has none. */
 final class NoSources implements SourceHost {
@@ -20,6 +21,16 @@ final class NoSources implements SourceHost {
     @Override
     public List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         return List.of();
+    }
+
+    @Override
+    public Map<String, String> followedTables(Catalog live) {
+        return Map.of();
+    }
+
+    @Override
+    public SourceApi.SourceChanges check(SourceApi.CheckSources request) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Downstream;
+import dev.shunt.sources.connector.ConnectorWatch;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.Halt;
@@ -72,6 +73,10 @@ final class Runner {
         thread.interrupt();
     }
 
+    boolean isStopped() {
+        return activity.state() == State.STOPPED;
+    }
+
     boolean hasEnded() {
         return !thread.isAlive();
     }
@@ -87,7 +92,7 @@ final class Runner {
                     name,
                     record.spec().kind(),
                     now.state(),
-                    now.detail(),
+                    detail(now, record.spec()),
                     record.changes(),
                     record.rejected(),
                     now.lag(),
@@ -95,6 +100,12 @@ final class Runner {
                     record.spec().tables().keySet().stream().sorted().toList(),
                     record.removed() ? List.of() : feeds(record.spec(), catalog, dataflow));
         });
+    }
+
+    private static String detail(ReaderActivity activity, SourceSpec spec) {
+        return spec.kafka().flatMap(SourceSpec.Kafka::follows).isPresent()
+                ? (activity.detail() + " (follows only its topics)").strip()
+                : activity.detail();
     }
 
     private static List<String> feeds(SourceSpec spec, Catalog catalog, Dataflow dataflow) {
@@ -125,7 +136,8 @@ final class Runner {
             revision = record.revision();
         }
         progress.advance(System.currentTimeMillis(), record.currentAtMillis());
-        Optional<String> shared = SharedTables.of(name, register);
+        // An earlier release let such sources be declared.
+        Optional<String> shared = SharedTables.of(name, register.declared());
         if (shared.isPresent()) {
             show(ReaderActivity.of(State.STOPPED, shared.get()));
             // The other source's declaration may be about to change, which would not end a longer pause.
@@ -133,7 +145,8 @@ final class Runner {
             return;
         }
         Catalog catalog = database.recentCatalog();
-        try (var sink = new Sink(database, register, entry, this::show)) {
+        try (var _ = ConnectorWatch.start(register, name, record);
+                var sink = new Sink(database, register, entry, this::show)) {
             sink.claim();
             read(record, sink);
         } catch (Halt halt) {

@@ -1,10 +1,8 @@
 package dev.shunt.sources;
 
 import dev.shunt.admin.SourceSpec;
-import dev.shunt.sources.sink.Register;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A source replaces all of a table's rows when it copies again, so no other source may write there. */
@@ -23,17 +21,5 @@ final class SharedTables {
                                         + " other's rows; give each a table, and unite them in a view")
                                 .formatted(name, other.getKey(), table)))
                 .findFirst();
-    }
-
-    /** An earlier release let such sources be declared. */
-    static Optional<String> of(String name, Register register) {
-        var declared = new TreeMap<String, SourceSpec>();
-        for (String source : register.names()) {
-            register.read(source)
-                    .record()
-                    .filter(record -> !record.removed())
-                    .ifPresent(record -> declared.put(source, record.spec()));
-        }
-        return of(name, declared);
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.sources;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceApi.DeclareSources;
 import dev.shunt.admin.SourceApi.SourceChanges;
 import dev.shunt.admin.SourceHost;
@@ -14,6 +15,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
@@ -36,6 +38,7 @@ import java.util.function.Supplier;
 public final class Sources implements SourceHost {
     private final Database database;
     private final Register register;
+    private final Feeders feeders;
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
     private final Supplier<Catalog> withClock;
@@ -46,6 +49,11 @@ public final class Sources implements SourceHost {
         this.withClock = withClock;
         this.database = database;
         register = new Register(database, sourceOffsets);
+        feeders = new Feeders(
+                register,
+                name -> Optional.ofNullable(runners.get(name))
+                        .filter(Runner::isStopped)
+                        .isPresent());
     }
 
     /** For every node, whether it coordinates or not. Interrupting the thread ends it. */
@@ -87,6 +95,29 @@ public final class Sources implements SourceHost {
     }
 
     @Override
+    public Map<String, String> followedTables(Catalog live) {
+        return feeders.sourceByTable(live);
+    }
+
+    @Override
+    public SourceChanges check(CheckSources request) {
+        SourceChanges changes = request.sources()
+                .map(wanted -> declare(new DeclareSources(wanted, true)))
+                .orElseGet(() -> new SourceChanges(List.of()));
+        Map<String, SourceSpec> live = register.declared();
+        var checks = new OriginChecks(withClock.get(), request.definitions());
+        request.sources()
+                .orElse(live)
+                .forEach((name, spec) ->
+                        checks.refusalOf(spec, !spec.equals(live.get(name))).ifPresent(why -> refuse(name, why)));
+        return changes;
+    }
+
+    private static void refuse(String source, String why) {
+        throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "source %s: %s".formatted(source, why));
+    }
+
+    @Override
     public SourceChanges declare(DeclareSources request) {
         var names = new TreeSet<>(register.names());
         names.addAll(request.sources().keySet());
@@ -99,13 +130,16 @@ public final class Sources implements SourceHost {
                 .forEach(name -> SharedTables.of(name, request.sources()).ifPresent(why -> {
                     throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, why);
                 }));
+        // One that an earlier release took stays as it is, and stopped, so that it holds up no other edit.
+        Map<String, SourceSpec> declared = register.declared();
+        request.sources()
+                .forEach((name, wanted) -> ConnectorCheck.undeclared(wanted)
+                        .filter(_ -> !wanted.equals(declared.get(name)))
+                        .ifPresent(why -> refuse(name, why)));
         var changes = new ArrayList<String>();
         for (String name : names) {
             Optional<SourceSpec> wanted = Optional.ofNullable(request.sources().get(name));
-            Optional<SourceSpec> live = register.read(name)
-                    .record()
-                    .filter(record -> !record.removed())
-                    .map(SourceRecord::spec);
+            Optional<SourceSpec> live = Optional.ofNullable(declared.get(name));
             if (wanted.equals(live)) {
                 continue;
             }

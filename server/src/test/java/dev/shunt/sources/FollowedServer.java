@@ -80,6 +80,20 @@ final class FollowedServer implements AutoCloseable {
         declare(Map.of("source", spec(Arrays.stream(tables).collect(Collectors.toMap(name -> name, name -> name)))));
     }
 
+    /** Follows t. */
+    void declare(Map<String, List<String>> mapped, List<String> local) {
+        SourceSpec plain = spec(Map.of("t", "t"));
+        declare(Map.of(
+                "source",
+                new SourceSpec(
+                        plain.tables(),
+                        plain.rejects(),
+                        plain.postgres(),
+                        plain.kafka(),
+                        Optional.of(Map.of("t", mapped)),
+                        Optional.of(Map.of("t", local)))));
+    }
+
     void follow(String... tables) {
         declare(tables);
         await(State.STREAMING, "");

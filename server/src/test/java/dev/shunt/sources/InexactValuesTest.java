@@ -7,6 +7,8 @@ import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -117,7 +119,8 @@ class InexactValuesTest {
     void aDefaultThatWasDroppedHereGivesWayToAColumnThatTheOriginGains() throws SQLException {
         try (var server =
                 new FollowedServer(table("INT DEFAULT 5"), "CREATE TABLE t (id INT PRIMARY KEY);" + PUBLISH)) {
-            server.follow("t");
+            server.declare(Map.of(), List.of("v"));
+            server.await(State.STREAMING, "");
             server.execute("INSERT INTO t VALUES (1)");
             server.catchUp();
             server.database.define(table("INT"));
@@ -125,6 +128,7 @@ class InexactValuesTest {
             server.catchUp();
 
             server.execute("ALTER TABLE t ADD v INT", "INSERT INTO t VALUES (3, 3)");
+            server.declare("t");
             server.awaitSame("t");
         }
     }

@@ -34,8 +34,8 @@ class OriginChangesTest {
             CREATE TABLE t PARTITION OF m DEFAULT; INSERT INTO t VALUES (1, 1), (2, 2);
             """;
 
-    private static final String NARROW =
-            COMMON + "CREATE TABLE t (id INT PRIMARY KEY, o INT); INSERT INTO t VALUES (1)";
+    private static final String TWO_VALUES =
+            COMMON + "CREATE TABLE t (id INT PRIMARY KEY, o INT, v INT); INSERT INTO t VALUES (1)";
 
     private enum Table {
         PLAIN("CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL); INSERT INTO t VALUES (1, 1), (2, 2)"),
@@ -60,7 +60,7 @@ class OriginChangesTest {
             PLAIN  | has the key [id]         | ALTER TABLE t DROP CONSTRAINT t_pkey, REPLICA IDENTITY FULL / INSERT INTO t VALUES (1, 10)
             PLAIN  | has the key [id]         | CREATE UNIQUE INDEX i ON t (v); ALTER TABLE t REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1
             PARTED | as its replica identity  | CREATE UNIQUE INDEX i ON p0 (v); ALTER TABLE p0 REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1
-            PLAIN  | no longer sends column v | ALTER TABLE t RENAME v TO cents; ALTER TABLE t ALTER cents TYPE BIGINT
+            PLAIN  | has no v for column v    | ALTER TABLE t RENAME v TO cents; ALTER TABLE t ALTER cents TYPE BIGINT
             PARTED | unlogged                 | ALTER TABLE p0 SET UNLOGGED
             PARTED | unlogged                 | CREATE UNLOGGED TABLE p1 PARTITION OF t FOR VALUES FROM (100) TO (200)
             """)
@@ -350,15 +350,15 @@ class OriginChangesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
-                "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO x; ALTER TABLE t ADD v INT",
-                "ALTER TABLE t ADD x INT; UPDATE t SET x = 7; ALTER TABLE t RENAME x TO v; ALTER TABLE t ADD x INT",
-                "ALTER TABLE t DROP o, ADD o INT; UPDATE t SET o = 7; ALTER TABLE t RENAME o TO v",
-                "ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
-                "ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO o; ALTER TABLE t ADD v INT"
+                "UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
+                "UPDATE t SET v = 7; ALTER TABLE t RENAME v TO x; ALTER TABLE t ADD v INT",
+                "ALTER TABLE t ADD x INT; UPDATE t SET x = 7; ALTER TABLE t DROP v; ALTER TABLE t RENAME x TO v",
+                "ALTER TABLE t DROP o, ADD o INT; UPDATE t SET o = 7; ALTER TABLE t DROP v; ALTER TABLE t RENAME o TO v",
+                "ALTER TABLE t DROP v; ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT",
+                "ALTER TABLE t RENAME v TO x; ALTER TABLE t RENAME o TO v; UPDATE t SET v = 7; ALTER TABLE t RENAME v TO o; ALTER TABLE t RENAME x TO v"
             })
     void aNewColumnHasNoValuesOfAnotherThatHadItsName(String changes) throws SQLException {
-        try (var server = new FollowedServer(HERE, NARROW)) {
+        try (var server = new FollowedServer(HERE, TWO_VALUES)) {
             server.follow("t");
             server.execute(changes);
             server.catchUp();
@@ -369,7 +369,7 @@ class OriginChangesTest {
     @Test
     void aChangeThatIsSeenBeforeItIsWrittenIsJudgedWhenTheStreamHasBroughtIt() throws IOException, SQLException {
         try (Postgres own = Postgres.ofItsOwn();
-                var server = new FollowedServer(own, HERE, NARROW)) {
+                var server = new FollowedServer(own, HERE, TWO_VALUES)) {
             server.follow("t");
             server.execute(
                     "ALTER SYSTEM SET wal_writer_delay = '10s'",
@@ -377,8 +377,7 @@ class OriginChangesTest {
                     "UPDATE t SET o = 1",
                     "CHECKPOINT",
                     "SELECT pg_sleep(1)");
-            server.execute(
-                    "ALTER TABLE t ADD v INT; UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT");
+            server.execute("UPDATE t SET v = 7; ALTER TABLE t DROP v; ALTER TABLE t ADD v INT");
             // An idle source looks every 5 s.
             server.execute("SELECT pg_sleep(7)", "ALTER SYSTEM RESET wal_writer_delay", "SELECT pg_reload_conf()");
             server.catchUp();
@@ -387,22 +386,11 @@ class OriginChangesTest {
     }
 
     @Test
-    void columnsThatTheServerGainsTogetherNeedNoCopy() throws SQLException {
-        try (var server = new FollowedServer(HERE, NARROW)) {
-            server.follow("t");
-            server.execute("ALTER TABLE t ADD x INT, ADD v INT; UPDATE t SET v = 7; ALTER TABLE t ADD y INT");
-            server.catchUp();
-            assertThat(server.rows("t")).containsExactly("1 7");
-            assertThat(server.status().changes()).isEqualTo(2);
-        }
-    }
-
-    @Test
-    void aColumnThatTheServerGainsOutsideItsColumnListStopsTheSource() throws SQLException {
-        try (var server = new FollowedServer(
-                HERE, "CREATE TABLE t (id INT PRIMARY KEY); CREATE PUBLICATION shunt FOR TABLE t (id)")) {
-            server.follow("t");
-            server.execute("ALTER TABLE t ADD v INT; INSERT INTO t VALUES (1, 1)");
+    void aColumnOutsideTheServersColumnListStopsTheSource() throws SQLException {
+        try (var server = new FollowedServer(HERE, """
+                CREATE TABLE t (id INT PRIMARY KEY, v INT); CREATE PUBLICATION shunt FOR TABLE t (id);
+                INSERT INTO t VALUES (1, 1)""")) {
+            server.declare("t");
             server.await(State.STOPPED, "not published");
             assertThat(server.rows("t")).isEmpty();
         }

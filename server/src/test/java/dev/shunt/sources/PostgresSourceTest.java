@@ -150,18 +150,18 @@ class PostgresSourceTest {
     @Test
     @ExpectedToFail(
             value =
-                    "A new column has its table copied again, and nothing is committed until the stream has reached that copy",
+                    "A rewritten table is copied again, and nothing is committed until the stream has reached that copy",
             withExceptions = AssertionError.class)
-    void whatCameBeforeAnUnreadableRecordIsCommittedThoughANewColumnFollows() throws SQLException {
+    void whatCameBeforeAnUnreadableRecordIsCommittedThoughARewriteFollows() throws SQLException {
         try (var server = new FollowedServer(NOTES + "CREATE TABLE u (id INT PRIMARY KEY, v INT);", """
-                CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); CREATE TABLE u (id INT PRIMARY KEY);
+                CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); CREATE TABLE u (id INT PRIMARY KEY, v INT);
                 INSERT INTO u VALUES (1); CREATE PUBLICATION shunt FOR TABLE t, u""")) {
             server.follow("t", "u");
             server.pause();
             server.execute(
                     "INSERT INTO t VALUES (1, 1, 'a')",
                     "INSERT INTO t VALUES (2, 70000, 'a')",
-                    "ALTER TABLE u ADD v INT");
+                    "ALTER TABLE u ALTER v TYPE BIGINT");
             declareWithoutRejects(server, "t", "u");
             server.await(State.STOPPED, "cannot read");
             assertThat(server.rows("t")).containsExactly("1 1 a");
@@ -268,7 +268,8 @@ class PostgresSourceTest {
     @Test
     void aColumnThatTheServerGainsIsNotMissedInTheChangesBeforeIt() throws SQLException {
         try (var server = new FollowedServer("CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT);", FILLED)) {
-            server.follow("t");
+            server.declare(Map.of(), List.of("w"));
+            server.await(State.STREAMING, "");
             var commits = new AtomicInteger();
             var released = new CompletableFuture<Void>();
             server.database.beforeCommit(() -> {
@@ -288,6 +289,8 @@ class PostgresSourceTest {
             } finally {
                 released.complete(null);
             }
+            eventually(() -> assertThat(commits).hasValueGreaterThan(3));
+            server.declare("t");
             server.awaitSame("t");
         }
     }

@@ -162,7 +162,7 @@ final class Applier {
                     "Changes to sources cannot be held. Nothing was changed. Hold this with the sources as they are live,"
                             + " and apply the new shunt.toml once it is promoted."));
         }
-        change.settings().checkSources(client);
+        change.settings().checkSources(change.request(), client);
         String token = UUID.randomUUID().toString();
         Optional<Tracker> tracker = change.tracker().get();
         tracker.ifPresent(base -> base.sending(token, change.ownEdits().get()));

@@ -98,6 +98,7 @@ public final class PlanCommand implements Callable<Integer> {
             if (plan.plan().problem().isPresent()) {
                 return fail(plan.plan().problem().get(), desired);
             }
+            (scope.ownFeeds() ? settings : settings.withoutSources()).checkSourcesIfAllowed(request, client);
             if (out.isPresent()) {
                 SavedPlan.write(
                         out.get(),

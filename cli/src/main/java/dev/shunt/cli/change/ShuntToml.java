@@ -12,13 +12,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.shunt.admin.Expectation;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.client.AdminClient;
+import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,9 +30,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A graph's {@code shunt.toml}. {@code sources} is absent if there is no such file, which leaves them as they are. */
-record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
-    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty());
+/**
+ * A graph's {@code shunt.toml}.
+ *
+ * @param sources absent if there is no such file, which leaves them as they are
+ * @param followsPostgres whether some table has an origin that can be asked for its columns
+ */
+record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boolean followsPostgres) {
+    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty(), false);
 
     private static final String NAME = "shunt.toml";
 
@@ -42,7 +51,7 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
 
     /** Only its budget, so that the cluster's sources stay as they are. */
     ShuntToml withoutSources() {
-        return new ShuntToml(budget, Optional.empty());
+        return new ShuntToml(budget, Optional.empty(), followsPostgres);
     }
 
     Optional<String> fingerprintOfSources() {
@@ -54,11 +63,33 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
         return declare(client, true);
     }
 
-    /** Fails if {@link #declareSources} would be denied, so that this can be known before anything has changed. */
-    void checkSources(AdminClient client) {
-        if (!planSources(client).isEmpty()) {
-            client.checkSources(sources.orElseThrow());
+    /** Fails if {@link #declareSources} would be denied or a source would stop, so that this is known before anything has changed. */
+    void checkSources(PlanRequest request, AdminClient client) {
+        boolean areChanged = !planSources(client).isEmpty();
+        if (areChanged || followsPostgres) {
+            client.checkSources(new SourceApi.CheckSources(sources.filter(_ -> areChanged), definitionsIn(request)));
         }
+    }
+
+    /** One who may not declare sources may still see a plan that does. */
+    void checkSourcesIfAllowed(PlanRequest request, AdminClient client) {
+        try {
+            checkSources(request, client);
+        } catch (IllegalStateException failure) {
+            if (!(failure.getCause() instanceof SQLException refusal
+                    && SqlState.INSUFFICIENT_PRIVILEGE.code().equals(refusal.getSQLState()))) {
+                throw failure;
+            }
+        }
+    }
+
+    /** With edits, the rest of the folder is not applied, and may be out of date. */
+    private static List<SourceFile> definitionsIn(PlanRequest request) {
+        return request.edits()
+                .map(edits -> edits.definitions().stream()
+                        .flatMap(edit -> edit.sqlAfter().map(sql -> new SourceFile(edit.name(), sql + "\n;")).stream())
+                        .toList())
+                .orElse(request.sources());
     }
 
     /** Asks first, as only a change needs the right to make one. */
@@ -95,7 +126,10 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
                 }
                 settings.remove("sources");
                 return new ShuntToml(
-                        MAPPER.treeToValue(settings, BudgetFile.class).budget(), Optional.of(sources));
+                        MAPPER.treeToValue(settings, BudgetFile.class).budget(),
+                        Optional.of(sources),
+                        sources.values().stream()
+                                .anyMatch(source -> source.postgres().isPresent()));
             } catch (JsonProcessingException e) {
                 JsonLocation place = e.getLocation();
                 throw new IOException(
@@ -112,6 +146,11 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
 
         /** No value is repeated in the message, as it may be a password in the wrong place. */
         private static SourceSpec source(String name, JsonNode settings) throws JsonProcessingException {
+            if (settings.path("kafka").has("filtered")) {
+                throw new IllegalArgumentException(
+                        "source %s: filtered is no longer a setting; write follows = \"topic\" in its place"
+                                .formatted(name));
+            }
             try {
                 return MAPPER.treeToValue(settings, SourceSpec.class);
             } catch (ValueInstantiationException e) {

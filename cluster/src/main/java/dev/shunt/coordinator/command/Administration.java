@@ -153,6 +153,10 @@ public final class Administration {
                 SourceApi.PLAN_SOURCES,
                 request -> term.sources().declare(new SourceApi.DeclareSources(request.sources(), true)));
         serveInBackground(SourceApi.DECLARE_SOURCES, request -> term.sources().declare(request));
+        serveInBackground(SourceApi.CHECK_SOURCES, request -> term.sources().check(request));
+        serveInBackground(
+                SourceApi.CHECK_FOLLOWED_TABLES,
+                request -> term.sources().check(new SourceApi.CheckSources(Optional.empty(), request.definitions())));
         serveInBackground(SourceApi.RESET_SOURCE, request -> term.sources().reset(request.name()));
         serveInBackground(Backup.KEEP_SLOTS, request -> term.sources().keepSlots(request));
         serveInBackground(Backup.RESTORE_SOURCES, request -> term.sources().restore(request));

@@ -71,6 +71,7 @@ public final class WriteIntake {
     private final Generations generations;
     private final LockedKeys lockedKeys;
     private final EndingMigrations endings;
+    private final FollowedTables followedTables;
     private final PollingLoads polling = new PollingLoads();
     private final List<Waiting> queue = new ArrayList<>();
     /** When each write first came that has been told to come again. It keeps its place in the queue. */
@@ -89,14 +90,15 @@ public final class WriteIntake {
         this.roster = roster;
         this.pace = pace;
         lockedKeys = new LockedKeys(term, roster);
+        followedTables = new FollowedTables(term);
         endings = new EndingMigrations(term, generations);
     }
 
     public CompletableFuture<WriteResult> submit(WritePart part) {
         // Each is checked alone, or it would take its whole batch with it.
-        Optional<String> tooNew = term.tooNew(part);
-        if (tooNew.isPresent()) {
-            return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, tooNew.get()));
+        Optional<String> refusal = term.tooNew(part).or(() -> followedTables.refusalOf(part));
+        if (refusal.isPresent()) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal.get()));
         }
         // After a failover a gateway starts again from the first piece, and its room is still reserved.
         boolean admitted = part.index() > 0

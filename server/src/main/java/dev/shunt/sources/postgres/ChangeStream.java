@@ -26,7 +26,6 @@ final class ChangeStream {
     private final Changes changes;
     private final List<Origin> origins;
     private final GapWatch gaps;
-    private final HiddenEdits hidden;
     private final Optional<StopAhead> stop;
 
     /** The place before the {@link #stop}, once the stream has passed it and is read only to explain the catalog. */
@@ -38,8 +37,6 @@ final class ChangeStream {
 
     private long lastTickAt = System.nanoTime() - TICK.toNanos();
     private boolean hasCommitted;
-    /** Whether more has been confirmed than is committed. */
-    private boolean isAhead;
 
     private State reported = State.STARTING;
 
@@ -58,7 +55,6 @@ final class ChangeStream {
         this.origins = origins;
         this.gaps = gaps;
         this.stop = stop;
-        hidden = new HiddenEdits(server, origins);
     }
 
     void follow(long from) throws SQLException {
@@ -107,7 +103,7 @@ final class ChangeStream {
         if (commits) {
             commit(stream);
         }
-        if (idle && (!commits || hidden.areAwaited())) {
+        if (idle && !commits) {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
         if (tick || state() != reported) {
@@ -117,9 +113,7 @@ final class ChangeStream {
     }
 
     private boolean isWorthCommitting(boolean idle, boolean tick) {
-        if (hidden.areAwaited()) {
-            return idle || tick;
-        } else if (gaps.awaited().isPresent()) {
+        if (gaps.awaited().isPresent()) {
             return gaps.awaited().get() <= changes.appliedUpTo();
         } else if (!hasCommitted) {
             return true;
@@ -137,6 +131,7 @@ final class ChangeStream {
     }
 
     private void report() throws SQLException {
+        server.requireNotToBeAwaited();
         long now = System.currentTimeMillis();
         long end = server.endOfLog();
         sink.noteEnd(now, () -> state() == State.STREAMING && position.lsn() >= end);
@@ -171,47 +166,17 @@ final class ChangeStream {
         if (message.get() instanceof PgOutputMessage.Begin begin && beforeStop.isEmpty() && isStop(begin.commitLsn())) {
             stopBefore(begin, stream);
         }
-        if (message.get() instanceof PgOutputMessage.Begin begin && mustWait(begin.transaction())) {
+        if (message.get() instanceof PgOutputMessage.Begin begin && !gaps.admits(begin.transaction())) {
             deferred = message;
             return false;
         }
         deferred = Optional.empty();
-        if (message.get() instanceof PgOutputMessage.Begin begin && beforeStop.isEmpty()) {
-            lookForHiddenEdits(begin, stream);
-        }
         try {
             changes.apply(message.get());
         } catch (Halt halt) {
             throw commitBefore(halt, stream);
         }
         return true;
-    }
-
-    /** Behind a hidden edit only what can be seen is taken, or such edits could overlap for ever and none would land. */
-    private boolean mustWait(long transaction) throws SQLException {
-        return !gaps.admits(transaction) || (hidden.areAwaited() && changes.mayCommit() && !gaps.hasSeen(transaction));
-    }
-
-    private void lookForHiddenEdits(PgOutputMessage.Begin begin, SlotStream stream) throws SQLException {
-        if (!gaps.hasSeen(begin.transaction()) && hidden.mayBeIn(begin.transaction())) {
-            changes.heardOf(begin.commitLsn());
-            if (changes.mayCommit()) {
-                commit(stream);
-            }
-            hidden.add(begin.transaction());
-        }
-    }
-
-    /**
-     * Lets the server end transactions that cannot be committed before it has. The slot then lacks them, so the log first says that
-     * all tables are to be copied again. The next commit takes that back.
-     */
-    private void confirmAhead(SlotStream stream) throws SQLException {
-        if (!isAhead) {
-            sink.commitAlone(position.withoutCopies());
-            isAhead = true;
-        }
-        stream.confirmAtOnce(beforeStop.map(Position::lsn).orElse(changes.appliedUpTo()));
     }
 
     private boolean isStop(long commitLsn) {
@@ -244,7 +209,7 @@ final class ChangeStream {
     }
 
     private RuntimeException commitBefore(Halt halt, SlotStream stream) throws SQLException {
-        if (halt.state() == State.STOPPED && changes.mayCommit() && !hidden.areAwaited()) {
+        if (halt.state() == State.STOPPED && changes.mayCommit()) {
             commit(stream);
         }
         return isKeptBackBy(halt) && !isStop(changes.commitLsn()) ? new StopAhead(changes.commitLsn(), halt) : halt;
@@ -252,19 +217,14 @@ final class ChangeStream {
 
     /** Does nothing if the catalog cannot be judged yet. */
     private void commit(SlotStream stream) throws SQLException {
-        if (hidden.areAwaited()) {
-            if (hidden.remain()) {
-                confirmAhead(stream);
-                return;
-            }
-            gaps.outdate();
-        }
         // A copy is committed at its own place, or changes that come faster than copies would keep every one from
-        // landing. That is past if the stream has gone on meanwhile, to a reading's place or behind a hidden edit.
-        long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty() && !isAhead).orElse(changes.appliedUpTo());
+        // landing. That is past if the stream has gone on meanwhile, to a reading's place.
+        long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
+        // Before a stop, all up to the later place has been judged, so files and partitions may be noted early.
         Optional<Position> next = gaps.review(position.at(lsn, changes.last()))
-                .map(judged ->
-                        beforeStop.map(place -> place.vouchedForBy(judged)).orElse(judged));
+                .map(judged -> beforeStop
+                        .map(place -> place.withTables(judged.tables()))
+                        .orElse(judged));
         if (next.isEmpty()) {
             return;
         } else if (next.get().isBroken()) {
@@ -273,7 +233,6 @@ final class ChangeStream {
         sink.commit(next.get());
         position = next.get();
         hasCommitted = true;
-        isAhead = false;
         stream.confirm(position.lsn());
         if (beforeStop.isPresent()) {
             throw stop.orElseThrow().halt();

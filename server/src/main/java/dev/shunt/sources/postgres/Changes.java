@@ -1,7 +1,6 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.sources.postgres.Position.Copy;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -12,13 +11,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Turns the server's messages into changes of rows. */
 final class Changes {
-    /** {@code lost} is a column that both sides had at the copy, and that the server has dropped or renamed since. */
-    private record Table(Target target, long copiedAt, RowLayout layout, Optional<String> lost, boolean hasSameKey) {}
+    /** {@code lacking} are the server's columns, if it has dropped or renamed a followed one since the copy. */
+    private record Table(
+            Origin origin,
+            Target target,
+            long copiedAt,
+            RowLayout layout,
+            Optional<List<String>> lacking,
+            boolean hasSameKey) {}
 
     private final Sink sink;
     private final RejectedRows rejected;
@@ -171,16 +175,17 @@ final class Changes {
     private Table match(Origin origin, PgOutputMessage.Relation relation) {
         Target target = origin.target();
         List<String> sent = relation.columns();
-        Copy copy = start.copyOf(target);
-        Optional<String> lost = copy.columns().stream()
-                .filter(column -> target.columnNames().contains(column) && !sent.contains(column))
-                .findFirst();
         return new Table(
-                target, copy.lsn().orElseThrow(), new RowLayout(origin, sent), lost, hasKeyOf(target, relation));
+                origin,
+                target,
+                start.copyOf(target).lsn().orElseThrow(),
+                new RowLayout(origin, sent),
+                Optional.of(sent).filter(_ -> !sent.containsAll(origin.columns())),
+                hasKeyOf(origin, relation));
     }
 
-    private static boolean hasKeyOf(Target target, PgOutputMessage.Relation relation) {
-        return relation.key().isEmpty() || relation.key().equals(Set.copyOf(target.keyNames()));
+    private static boolean hasKeyOf(Origin origin, PgOutputMessage.Relation relation) {
+        return relation.key().isEmpty() || relation.key().equals(origin.key());
     }
 
     private Optional<Table> followed(long oid) {
@@ -206,11 +211,11 @@ final class Changes {
         Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
         described = Optional.empty();
         followed(oid).ifPresent(table -> {
-            if (isApplying && table.lost.isPresent()) {
-                throw Origin.lostColumn(table.lost.get(), table.target);
+            if (isApplying) {
+                table.lacking.ifPresent(table.origin::requireColumnsAmong);
             }
             if (isApplying
-                    && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get())))) {
+                    && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.origin, partition.get())))) {
                 throw new CopyNeeded(table.target, "the server has named its rows by another key");
             }
             Optional.ofNullable(unusedLayouts.remove(oid)).ifPresent(columns -> gaps.described(oid, columns));

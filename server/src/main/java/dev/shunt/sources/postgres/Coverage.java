@@ -47,13 +47,11 @@ record Coverage(
     /**
      * How the catalog stood at one time.
      *
-     * @param hasItsName whether the name in the declaration is still this table's
+     * @param hasItsName whether the name in the declaration still stands for this table alone
      * @param unsent the partitions with rows that the stream does not bring: they came with them, or have no log
      * @param writers for each of the files, the transaction whose TRUNCATE made it, if the catalog shows that one did
-     * @param defaulted the columns that were added with a value for the rows that were there
      */
-    record Reading(
-            Coverage coverage, boolean hasItsName, Set<Long> unsent, Map<Long, Long> writers, Set<String> defaulted) {}
+    record Reading(Coverage coverage, boolean hasItsName, Set<Long> unsent, Map<Long, Long> writers) {}
 
     /** One from a backup of format 2 has no columns, so its table is copied again. */
     Coverage {

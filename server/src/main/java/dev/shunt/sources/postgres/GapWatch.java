@@ -15,7 +15,7 @@ import java.util.Set;
  * Compares each table's {@link Coverage} with the server's catalog, before the stream's transactions are committed. If the
  * catalog is unchanged after they became visible there, nothing unannounced lies among them.
  *
- * <p>The catalog is ahead of the stream, and may show a TRUNCATE or a column that the stream has yet to bring. Such a reading
+ * <p>The catalog is ahead of the stream, and may show a TRUNCATE or a partition that the stream has yet to bring. Such a reading
  * is judged when the stream has reached its place, and nothing is committed until then.
  */
 final class GapWatch {
@@ -25,9 +25,6 @@ final class GapWatch {
     private static final long SUBTRANSACTION_SPAN = 1 << 20;
     /** How many times as long as a look has taken the server is then left alone, unless a commit is due. */
     private static final int REST = 3;
-
-    /** How the catalog's name for one begins. */
-    private static final String DROPPED_COLUMN = "........pg.dropped.";
 
     private record Readings(Map<Origin, Coverage.Reading> tables, long lsn) {}
 
@@ -70,17 +67,7 @@ final class GapWatch {
         }
         visible = Optional.of(VisibleTransactions.now(server));
         isOutdated = true;
-        return visible.get().contains(transaction) || VisibleTransactions.mayWaitForSource(server);
-    }
-
-    /** Whether one that it has just {@linkplain #admits admitted} could be seen. */
-    boolean hasSeen(long transaction) {
-        return visible.orElseThrow().contains(transaction);
-    }
-
-    /** Says that a transaction may have become visible since the last look. */
-    void outdate() {
-        isOutdated = true;
+        return visible.get().contains(transaction);
     }
 
     void truncated(long table, long transaction) {
@@ -144,19 +131,12 @@ final class GapWatch {
         return readings.lsn <= position.lsn() ? Optional.of(judge(position, origins, readings)) : Optional.empty();
     }
 
-    /** A column that is noted early would be missed in the changes that came before it, and a partition would not seem new. */
+    /** A partition that is noted early would not seem new. */
     private boolean isAheadOfStream(Position position, Origin origin, Coverage.Reading reading) {
         Set<Long> partitions =
                 position.copyOf(origin.target()).coverage().attachments().keySet();
         return !hasSameFiles(position, origin, reading)
-                || gainsColumn(position, origin, reading)
                 || !partitions.containsAll(reading.coverage().attachments().keySet());
-    }
-
-    private static boolean gainsColumn(Position position, Origin origin, Coverage.Reading reading) {
-        List<String> known = position.copyOf(origin.target()).columns();
-        return origin.target().columnNames().stream()
-                .anyMatch(column -> reading.coverage().columns().containsKey(column) && !known.contains(column));
     }
 
     /** Finds a place at which a reading is true: one between two that are equal. */
@@ -185,24 +165,17 @@ final class GapWatch {
         return tables;
     }
 
-    private Position judge(Position position, List<Origin> judged, Readings readings) throws SQLException {
+    private Position judge(Position position, List<Origin> judged, Readings readings) {
         Position next = position;
         for (Origin origin : judged) {
             Coverage.Reading reading = readings.tables.get(origin);
             Coverage earlier = position.copyOf(origin.target()).coverage();
-            if (gainsColumn(position, origin, reading)
-                    && earlier.gapBefore(reading).isEmpty()) {
-                // It stops the source if the column is not published.
-                Origin.find(server, origin.name(), origin.target());
-            }
             boolean sameRows = hasSameFiles(position, origin, reading)
                     && keptItsNames(origin, earlier, reading.coverage())
-                    && (!gainsColumn(position, origin, reading) || grewInOrder(origin, earlier, reading.coverage()))
                     && written.stream()
                             .filter(write -> write.table == origin.oid())
                             .allMatch(write -> isKept(write, earlier, reading));
-            next = next.with(
-                    origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin.target()));
+            next = next.with(origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin));
         }
         written.clear();
         layouts.clear();
@@ -219,25 +192,6 @@ final class GapWatch {
                 .filter(layout -> layout.table == origin.oid())
                 .allMatch(layout -> isInOrder(layout.columns, later.columns(), former)
                         || isInOrder(layout.columns, former, later.columns()));
-    }
-
-    /**
-     * False if the stream may have brought a new column under another's name, as when one is dropped and added again. Rows
-     * must have had the first few of the new columns, under the names that these have now, and only beside all the old ones.
-     */
-    private boolean grewInOrder(Origin origin, Coverage earlier, Coverage later) {
-        int known = earlier.columns().values().stream().reduce(0, Math::max);
-        List<String> old = earlier.columns().keySet().stream()
-                .filter(column -> !column.startsWith(DROPPED_COLUMN))
-                .toList();
-        return layouts.stream().filter(layout -> layout.table == origin.oid()).allMatch(layout -> {
-            List<Integer> added = layout.columns.stream()
-                    .map(column -> later.columns().getOrDefault(column, Integer.MAX_VALUE))
-                    .filter(number -> number > known)
-                    .toList();
-            return added.stream().allMatch(number -> number <= known + added.size())
-                    && (added.isEmpty() || layout.columns.containsAll(old));
-        });
     }
 
     private static boolean isInOrder(List<String> columns, Map<String, Integer> numbers, Map<String, Integer> others) {

@@ -1,19 +1,26 @@
 package dev.shunt.sources.postgres;
 
+import dev.shunt.sources.sink.ColumnMatcher;
+import dev.shunt.sources.sink.ColumnMatcher.Match;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * A table on the server, checked to be one whose stream can keep its target equal to it.
  *
  * @param name as the declaration has it
- * @param columns those that the target has too
+ * @param match which of its columns each of the target's comes from
+ * @param columns those columns. Here and in the position they go by their names on the server
  * @param textKeys the columns of the key that are TEXT or VARCHAR there
+ * @param money the columns of that type there, each with the decimals that the server's locale gives it
  * @param select gives those columns of the rows that the publication covers
  * @param coverage as it was before any snapshot of this run
  */
@@ -21,26 +28,39 @@ record Origin(
         Target target,
         long oid,
         String name,
+        Match match,
         List<String> columns,
         Set<String> textKeys,
+        Map<String, Integer> money,
         String select,
         Coverage coverage) {
     /** Of a table's index. A deferrable key will not do: changes come row by row, and for a moment two rows could share it. */
     static final String IS_IDENTITY =
             "indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END";
 
+    /** A name that begins so leaves out the tables that inherit from it, as in a query. */
+    private static final Pattern ONLY = Pattern.compile("(?i)^ONLY\\s+");
+
+    /** Of a table {@code c}. Their changes come under their own names, and may have the same keys. */
+    static final String HAS_HEIRS = "(c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid))";
+
     /** Row filters and column lists came with PostgreSQL 15, hence the detour through JSON. */
     private static final String TABLE = """
             SELECT c.oid, format('%s%I.%I', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END, schemaname, tablename),
                    coalesce(to_jsonb(t) ->> 'rowfilter', 'true'), coalesce(to_jsonb(t) -> 'attnames', 'null'),
-                   p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
+                   p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate, HAS_HEIRS
             FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
             JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
-            WHERE pubname = ? AND c.oid = to_regclass(?)""";
+            WHERE pubname = ? AND c.oid = to_regclass(?)""".replace("HAS_HEIRS", HAS_HEIRS);
 
     private static final String COLUMNS = """
             SELECT attname, attgenerated = '' AND (listed = 'null' OR listed @> to_jsonb(attname))
-            FROM pg_attribute, CAST(? AS jsonb) listed WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped""";
+            FROM pg_attribute, CAST(? AS jsonb) listed WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped
+            ORDER BY attnum""";
+
+    private static final String MONEY_COLUMNS = """
+            SELECT attname, scale(0::money::numeric) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            WHERE attrelid = ?::oid AND typoutput = 'cash_out'::regproc""";
 
     private static final String IDENTITY = """
             SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
@@ -64,7 +84,7 @@ record Origin(
                 OR relreplident <> 'f' AND key <> (SELECT key FROM keys WHERE oid = ?::oid))""".formatted(IS_IDENTITY);
 
     static Origin find(Server server, String name, Target target) throws SQLException {
-        List<String[]> found = server.query(TABLE, server.publication(), name);
+        List<String[]> found = server.query(TABLE, server.publication(), tableIn(name));
         if (found.isEmpty()) {
             throw Halt.stopped(
                     "the server has no publication %s with a table %s".formatted(server.publication(), name));
@@ -74,9 +94,18 @@ record Origin(
             throw Halt.stopped(
                     "publication %s must publish insert, update, delete and truncate".formatted(server.publication()));
         }
-        requireSameKey(server, table[0], name, target);
+        if (table[5].equals("t") && !isOnly(name)) {
+            throw Halt.stopped(
+                    ("other tables inherit from %1$s, and their changes are not sent as its own; declare it as"
+                                    + " \"ONLY %1$s\", follow each of them too, and unite them in a view")
+                            .formatted(name));
+        }
+        List<String[]> onServer = server.query(COLUMNS, table[3], table[0]);
+        Match match = match(onServer, name, target.matcher());
+        List<String> key = match.fields(target.keyColumns());
+        requireSameKey(server, table[0], name, target, key);
         requireFitPartitions(server, table[0], name);
-        List<String> columns = sharedColumns(server.query(COLUMNS, table[3], table[0]), name, target);
+        List<String> columns = sharedColumns(onServer, name, match);
         String select = "SELECT %s FROM %s WHERE %s"
                 .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
         long oid = Long.parseLong(table[0]);
@@ -84,13 +113,52 @@ record Origin(
                 target,
                 oid,
                 name,
+                match,
                 columns,
                 server.query(TEXT_COLUMNS, table[0]).stream()
                         .map(column -> column[0])
-                        .filter(target.keyNames()::contains)
+                        .filter(key::contains)
                         .collect(Collectors.toSet()),
+                server.query(MONEY_COLUMNS, table[0]).stream()
+                        .collect(Collectors.toMap(column -> column[0], column -> Integer.valueOf(column[1]))),
                 select,
                 server.catalog().read(oid, name, Coverage.NONE).coverage());
+    }
+
+    /** Stops as {@link #find} would for want of a column. A table that the server does not publish yet passes. */
+    static void requireColumns(Server server, String name, ColumnMatcher matcher) throws SQLException {
+        for (String[] table : server.query(TABLE, server.publication(), tableIn(name))) {
+            var _ = match(server.query(COLUMNS, table[3], table[0]), name, matcher);
+        }
+    }
+
+    private static Match match(List<String[]> onServer, String name, ColumnMatcher matcher) {
+        return matcher.require(onServer.stream().map(column -> column[0]).toList(), onServer(name));
+    }
+
+    private static String onServer(String name) {
+        return tableIn(name) + " on the server";
+    }
+
+    static boolean isOnly(String name) {
+        return ONLY.matcher(name).find();
+    }
+
+    static String tableIn(String name) {
+        return ONLY.matcher(name).replaceFirst("");
+    }
+
+    Set<String> key() {
+        return Set.copyOf(match.fields(target.keyColumns()));
+    }
+
+    /** Stops the source if a followed column is not among those that the server now has or sends. */
+    void requireColumnsAmong(Collection<String> names) {
+        for (int column = 0; column < target.columns().size(); column++) {
+            if (match.field(column) != null && !names.contains(match.field(column))) {
+                throw target.matcher().lacks(column, onServer(name));
+            }
+        }
     }
 
     Coverage.Reading read(OriginCatalog catalog, Coverage earlier) throws SQLException {
@@ -103,11 +171,6 @@ record Origin(
         return Server.query(connection, sql, Long.toString(oid)).stream()
                 .map(column -> column[0])
                 .collect(Collectors.toSet());
-    }
-
-    static Halt lostColumn(String column, Target target) {
-        return Halt.stopped(
-                "the server no longer sends column %s of %s; drop it here too".formatted(column, target.name()));
     }
 
     private static void requireFitPartitions(Server server, String oid, String name) throws SQLException {
@@ -123,10 +186,10 @@ record Origin(
         }
     }
 
-    private static void requireSameKey(Server server, String oid, String name, Target target) throws SQLException {
+    private static void requireSameKey(Server server, String oid, String name, Target target, List<String> key)
+            throws SQLException {
         Set<String> identity =
                 server.query(IDENTITY, oid).stream().map(row -> row[0]).collect(Collectors.toSet());
-        List<String> key = target.keyNames();
         if (!identity.equals(Set.copyOf(key))) {
             throw Halt.stopped(("%s has the key %s, so %s on the server needs that as its primary key or its"
                             + " replica identity, and not deferrable")
@@ -134,10 +197,9 @@ record Origin(
         }
     }
 
-    private static List<String> sharedColumns(List<String[]> onServer, String name, Target target) {
-        List<String[]> shared = onServer.stream()
-                .filter(column -> target.columnNames().contains(column[0]))
-                .toList();
+    private static List<String> sharedColumns(List<String[]> onServer, String name, Match match) {
+        List<String[]> shared =
+                onServer.stream().filter(column -> match.uses(column[0])).toList();
         for (String[] column : shared) {
             if (!column[1].equals("t")) {
                 throw Halt.stopped("column %s of %s is generated or not published, so its changes are not sent"

@@ -22,7 +22,7 @@ record OriginCatalog(Connection connection, String publication) {
             SELECT concat_ws(' ', p.oid, p.xmin,
                 (SELECT string_agg(r.oid::text, ',' ORDER BY r.oid) FROM pg_publication_rel r
                  WHERE prpubid = p.oid AND prrelid IN (TABLE line)), %s),
-                c.oid = to_regclass(?), concat((%s)),
+                c.oid = to_regclass(?) AND (?::boolean OR NOT %s), concat((%s)),
                 (SELECT string_agg(DISTINCT attrelid || '/' || a.xmin, ',') FROM line JOIN pg_class l USING (oid)
                  JOIN pg_attribute a ON attrelid = l.oid AND attnum > 0 AND NOT attisdropped
                  WHERE l.oid = c.oid OR l.relkind = 'p'), %s
@@ -100,8 +100,7 @@ record OriginCatalog(Connection connection, String publication) {
      * changes of type keep the file and yet print its values otherwise, but not one between VARCHAR and TEXT.
      */
     private static final String COLUMNS = """
-            SELECT attname, attnum, EXISTS (SELECT FROM pg_attribute part
-                WHERE part.attrelid = ANY (?::oid[]) AND part.attname = a.attname AND part.atthasmissing),
+            SELECT attname, attnum,
                 concat_ws(':', nullif(nullif(atttypid, 'text'::regtype), 'varchar'::regtype), CASE WHEN atttypid >= 16384 THEN (
                     WITH RECURSIVE used AS (SELECT a.atttypid AS oid UNION SELECT held FROM used JOIN pg_type t USING (oid),
                         LATERAL (VALUES (typelem), (typbasetype)
@@ -117,9 +116,16 @@ record OriginCatalog(Connection connection, String publication) {
     Coverage.Reading read(long oid, String name, Coverage earlier) throws SQLException {
         String table = Long.toString(oid);
         String membership = connection.getMetaData().getDatabaseMajorVersion() >= 15
-                ? MEMBERSHIP.formatted(SCHEMAS, KEY, WITHDRAWALS)
-                : MEMBERSHIP.formatted("NULL", KEY, "0, NULL, NULL");
-        List<String[]> published = Server.query(connection, membership, table, name, publication, table);
+                ? MEMBERSHIP.formatted(SCHEMAS, Origin.HAS_HEIRS, KEY, WITHDRAWALS)
+                : MEMBERSHIP.formatted("NULL", Origin.HAS_HEIRS, KEY, "0, NULL, NULL");
+        List<String[]> published = Server.query(
+                connection,
+                membership,
+                table,
+                Origin.tableIn(name),
+                Boolean.toString(Origin.isOnly(name)),
+                publication,
+                table);
         String[] root = published.isEmpty() ? new String[] {"", "f", "", "", "0", null, null} : published.getFirst();
 
         var attachments = new TreeMap<Long, Long>();
@@ -138,17 +144,13 @@ record OriginCatalog(Connection connection, String publication) {
         }
 
         var numbers = new TreeMap<String, Integer>();
-        var defaulted = new TreeSet<String>();
         var types = new TreeMap<String, String>();
-        for (String[] column : Server.query(connection, COLUMNS, array(files.keySet()), table)) {
+        for (String[] column : Server.query(connection, COLUMNS, table)) {
             numbers.put(column[0], Integer.parseInt(column[1]));
-            if (column[2].equals("t")) {
-                defaulted.add(column[0]);
-            }
-            if (!column[3].isEmpty()) {
+            if (!column[2].isEmpty()) {
                 types.put(
                         column[0],
-                        UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
+                        UUID.nameUUIDFromBytes(column[2].getBytes(UTF_8)).toString());
             }
         }
         var structure = new Coverage.Structure(
@@ -159,11 +161,7 @@ record OriginCatalog(Connection connection, String publication) {
                 number(root[4]),
                 lastWithdrawn(root[5], root[6], earlier));
         return new Coverage.Reading(
-                new Coverage(root[0], files, numbers, Optional.of(structure)),
-                "t".equals(root[1]),
-                unsent,
-                writers,
-                defaulted);
+                new Coverage(root[0], files, numbers, Optional.of(structure)), "t".equals(root[1]), unsent, writers);
     }
 
     /** Each of the arrays is null if none of its kind can change the table's row filter. */

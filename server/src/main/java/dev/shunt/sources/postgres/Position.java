@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /**
  * How far a PostgreSQL source has got. An LSN is a place in the server's log.
@@ -41,7 +41,7 @@ record Position(
     record Copy(long oid, List<String> columns, Optional<Long> lsn, Coverage coverage, Optional<String> gap) {
         static final Copy UNFINISHED = new Copy(0, List.of(), Optional.empty(), Coverage.NONE, Optional.empty());
 
-        /** It keeps its columns, so that the next copy does not go without one that the server has lost. */
+        /** It keeps its columns, which tell that it {@link #wasFollowed}. */
         Copy unfinished() {
             return UNFINISHED.withColumns(columns);
         }
@@ -60,41 +60,20 @@ record Position(
         }
 
         /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
-        Copy after(Coverage.Reading reading, boolean sameRows, Target target) {
+        Copy after(Coverage.Reading reading, boolean sameRows, Origin origin) {
             Optional<String> found = coverage.gapBefore(reading);
-            List<String> shared = target.columnNames().stream()
-                    .filter(reading.coverage().columns()::containsKey)
-                    .toList();
-            if (found.isEmpty()
-                    && (!sameRows
-                            || !coverage.hasSameStructureAs(reading)
-                            || !shared.stream().allMatch(column -> hasValuesOf(column, reading, target)))) {
-                return unfinished();
-            }
+            Set<String> onServer = reading.coverage().columns().keySet();
             if (found.isEmpty()) {
-                requireColumnsAmong(shared, target);
-            }
-            List<String> all =
-                    Stream.concat(columns.stream(), shared.stream()).distinct().toList();
-            return new Copy(oid, all, lsn, reading.coverage(), found);
-        }
-
-        void requireColumnsAmong(List<String> onServer, Target target) {
-            for (String column : columns) {
-                if (!onServer.contains(column)) {
-                    throw Origin.lostColumn(column, target);
+                if (!sameRows
+                        || !coverage.hasSameStructureAs(reading)
+                        || !columns.stream()
+                                .filter(onServer::contains)
+                                .allMatch(column -> coverage.hasSameColumnAs(reading.coverage(), column))) {
+                    return unfinished();
                 }
+                origin.requireColumnsAmong(onServer);
             }
-        }
-
-        /** A column that the server has just gained needs no copy if it begins as NULL on both sides. */
-        private boolean hasValuesOf(String column, Coverage.Reading reading, Target target) {
-            int number = reading.coverage().columns().get(column);
-            return columns.contains(column)
-                    ? coverage.hasSameColumnAs(reading.coverage(), column)
-                    : coverage.columns().values().stream().allMatch(earlier -> earlier < number)
-                            && !reading.defaulted().contains(column)
-                            && !target.hasHadDefault(column);
+            return new Copy(oid, columns, lsn, reading.coverage(), found);
         }
     }
 
@@ -122,17 +101,6 @@ record Position(
     Position on(Timeline next) {
         return new Position(
                 slot, lsn, tables, Optional.of(next), last, places.filter(_ -> timeline.equals(Optional.of(next))));
-    }
-
-    /**
-     * This place, with what the catalog was found to be at a later one. All between the two has been judged, so files and partitions
-     * may be noted early. A new column would be missed in the changes that came before it, so its table is copied again.
-     */
-    Position vouchedForBy(Position later) {
-        var next = new TreeMap<>(later.tables);
-        next.replaceAll((table, copy) ->
-                copy.isBroken() || copy.columns.equals(tables.get(table).columns) ? copy : copy.unfinished());
-        return withTables(next);
     }
 
     /** All its tables are to be copied again. */

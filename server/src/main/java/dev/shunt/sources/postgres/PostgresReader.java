@@ -2,12 +2,12 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +39,7 @@ public final class PostgresReader {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
         try (var server = new Server(spec);
                 var rejected = new RejectedRows(sink)) {
+            server.requireNotToBeAwaited();
             position = position.on(Timeline.continuing(position, server));
             var origins = new ArrayList<Origin>();
             for (Map.Entry<String, String> table :
@@ -66,6 +67,22 @@ public final class PostgresReader {
             String why = "PostgreSQL: " + e.getMessage();
             throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
         }
+    }
+
+    /** Says which column the server lacks, if it can be asked. {@code tables} are by their names there. */
+    public static Optional<String> findLackingColumn(SourceSpec.Postgres spec, Map<String, ColumnMatcher> tables) {
+        try (var server = new Server(spec)) {
+            try {
+                for (Map.Entry<String, ColumnMatcher> table : tables.entrySet()) {
+                    Origin.requireColumns(server, table.getKey(), table.getValue());
+                }
+            } catch (Halt lacking) {
+                return Optional.of(lacking.getMessage());
+            }
+        } catch (SQLException | Halt _) {
+            // The source will say why it cannot ask, and looks at the columns once it can.
+        }
+        return Optional.empty();
     }
 
     /** Drops the slot of a position that has been given up, and says how that went. */
@@ -108,24 +125,19 @@ public final class PostgresReader {
     }
 
     /**
-     * The stream brings only rows that change, so a column that has been added here needs another copy if the server has it. So does
+     * The stream brings only rows that change, so a column that has been added here needs another copy. So does
      * one that had rounded values and has been widened.
      */
     private static Copy keep(Copy copy, Origin origin, Sink sink) {
         if (sink.record().inexactColumns().isEmpty()) {
             origin.target().assumeRounded();
         }
-        List<String> added = sink.addedColumns(origin.target());
-        List<String> copied = copy.columns().stream()
-                .filter(column -> origin.target().columnNames().contains(column) && !added.contains(column))
-                .toList();
-        Copy kept = copy.withColumns(copied);
         if (copy.oid() == origin.oid() && copy.gap().isPresent()) {
-            return kept;
+            return copy;
         }
-        kept.requireColumnsAmong(origin.columns(), origin.target());
-        boolean hasAllValues = copied.containsAll(origin.columns())
-                && Collections.disjoint(sink.widenedColumns(origin.target()), origin.columns());
-        return copy.oid() == origin.oid() && hasAllValues ? kept : kept.unfinished();
+        boolean hasAllValues = copy.columns().containsAll(origin.columns())
+                && sink.addedColumns(origin.target()).isEmpty()
+                && sink.widenedColumns(origin.target()).isEmpty();
+        return copy.oid() == origin.oid() && hasAllValues ? copy.withColumns(origin.columns()) : copy.unfinished();
     }
 }

@@ -4,15 +4,19 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
-/** Matches the server's columns to a target's, by name. The target's others take their defaults. */
+/** Finds a target's columns in the server's tuples. Local ones take their defaults. */
 final class RowLayout {
     private static final int ABSENT = -1;
+    private static final Pattern NOT_DIGITS = Pattern.compile("\\D");
 
     private final Target target;
     private final List<String> sent;
@@ -22,11 +26,25 @@ final class RowLayout {
     /** The target's columns that are among {@link Origin#textKeys}. */
     private final BitSet textKeys = new BitSet();
 
+    /** For each of the target's numbers that is money on the server, its decimals there. Otherwise {@link #ABSENT}. */
+    private final int[] moneyScales;
+
     RowLayout(Origin origin, List<String> sent) {
         target = origin.target();
-        origin.textKeys().forEach(name -> textKeys.set(target.columnNames().indexOf(name)));
         this.sent = sent;
-        places = target.columnNames().stream().mapToInt(sent::indexOf).toArray();
+        places = new int[target.columns().size()];
+        moneyScales = new int[places.length];
+        Arrays.fill(places, ABSENT);
+        for (int column = 0; column < places.length; column++) {
+            String field = origin.match().field(column);
+            if (field != null) {
+                places[column] = sent.indexOf(field);
+                textKeys.set(column, origin.textKeys().contains(field));
+                moneyScales[column] = target.columns().get(column).type().kind().number()
+                        ? origin.money().getOrDefault(field, ABSENT)
+                        : ABSENT;
+            }
+        }
     }
 
     Object[] row(Tuple tuple) {
@@ -125,6 +143,16 @@ final class RowLayout {
 
     private Object parse(int column, Tuple tuple) {
         String text = tuple.text(places[column]);
+        if (text != null && moneyScales[column] != ABSENT) {
+            return target.parse(column, amount(text, moneyScales[column]));
+        }
         return textKeys.get(column) ? target.parseTextKey(column, text) : target.parse(column, text);
+    }
+
+    /** In every locale money is printed with all its decimals, and with a minus or brackets if it is negative. */
+    private static String amount(String money, int scale) {
+        var amount =
+                new BigDecimal(new BigInteger("0" + NOT_DIGITS.matcher(money).replaceAll("")), scale);
+        return (money.contains("-") || money.contains("(") ? amount.negate() : amount).toPlainString();
     }
 }

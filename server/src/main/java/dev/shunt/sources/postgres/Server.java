@@ -28,6 +28,10 @@ final class Server implements AutoCloseable {
             + " SET extra_float_digits = 3; SET row_security = off; SET statement_timeout = 0;"
             + " SET idle_in_transaction_session_timeout = 0; SET jit = off";
 
+    /** The names in the setting may be quoted, and their case does not count. */
+    private static final String MAY_BE_AWAITED =
+            "SELECT current_setting('synchronous_standby_names') ~* '(^|[\\s,(\"])([*]|shunt)($|[\\s,)\"])'";
+
     private final SourceSpec.Postgres spec;
     private final Connection control;
 
@@ -73,6 +77,15 @@ final class Server implements AutoCloseable {
                 }
                 return rows;
             }
+        }
+    }
+
+    /** A commit that waited for the source could not be seen before it was confirmed, and a copy could wait for it in turn. */
+    void requireNotToBeAwaited() throws SQLException {
+        if (query(MAY_BE_AWAITED).getFirst()[0].equals("t")) {
+            throw Halt.stopped(
+                    "the server's synchronous_standby_names can choose this source, which is named shunt, and"
+                            + " its commits would then wait for it; list the real standbys there by name, without *");
         }
     }
 

@@ -17,7 +17,6 @@ final class SlotStream implements AutoCloseable {
     private final PGReplicationStream stream;
     private final Thread answerer;
     private boolean wasRead;
-    private long confirmedAtOnce;
 
     SlotStream(PGReplicationStream stream) {
         this.stream = stream;
@@ -41,15 +40,6 @@ final class SlotStream implements AutoCloseable {
     synchronized void confirm(long lsn) {
         stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn));
         stream.setAppliedLSN(LogSequenceNumber.valueOf(lsn));
-    }
-
-    /** For a place that the server's writers wait for. {@link #confirm} leaves it to the next status message. */
-    synchronized void confirmAtOnce(long lsn) throws SQLException {
-        confirm(lsn);
-        if (lsn != confirmedAtOnce) {
-            confirmedAtOnce = lsn;
-            stream.forceUpdateStatus();
-        }
     }
 
     /** Leaves the connection to its owner. */

@@ -33,6 +33,14 @@ public final class ColumnMatcher {
             return fields[column];
         }
 
+        public List<String> fields(List<Integer> columns) {
+            return columns.stream().map(this::field).toList();
+        }
+
+        public boolean uses(String field) {
+            return Arrays.asList(fields).contains(field);
+        }
+
         /** The columns that are not local, and have no field. */
         public List<Integer> lacking() {
             return lacking;
@@ -57,6 +65,20 @@ public final class ColumnMatcher {
         this(table, columns, Map.of(), List.of());
     }
 
+    /** It stops the source if the declaration makes a column of the key local. */
+    public static ColumnMatcher of(SourceSpec spec, TableDefinition table) {
+        List<String> columns = table.columns().stream()
+                .map(TableDefinition.ColumnDefinition::name)
+                .toList();
+        for (int column : table.primaryKey()) {
+            if (spec.localColumnsOf(table.name()).contains(columns.get(column))) {
+                throw Halt.stopped("column %s of %s is part of its key, so it cannot be local"
+                        .formatted(columns.get(column), table.name()));
+            }
+        }
+        return new ColumnMatcher(spec, table.name(), columns);
+    }
+
     public ColumnMatcher(SourceSpec spec, String table, List<String> columns) {
         this(table, columns, spec.mappedColumnsOf(table), spec.localColumnsOf(table));
     }
@@ -73,6 +95,11 @@ public final class ColumnMatcher {
 
     public boolean isLocal(int column) {
         return wanted.get(column).isEmpty();
+    }
+
+    /** The names that it may have at the origin. */
+    List<String> namesOf(String column) {
+        return wanted.get(columns.indexOf(column));
     }
 
     /** For fields that need not be all of a row's, such as a key's. It stops the source only if they leave a choice. */

@@ -4,7 +4,7 @@ import dev.shunt.admin.SourceStatus.State;
 
 /** Ends one run of a source, and says what the source is until the next. The message is shown, so it holds no secret. */
 public final class Halt extends RuntimeException {
-    private static final int LONGEST_MESSAGE = 600;
+    private static final int LONGEST_MESSAGE = 1_000;
 
     private final State state;
 

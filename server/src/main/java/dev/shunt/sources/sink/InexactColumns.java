@@ -7,7 +7,7 @@ import java.util.Set;
  * The columns of a table in which rows may hold what the origin never had, though the table's definition no longer shows it.
  *
  * @param rounded those in which a value was rounded or trimmed, each with the {@link Exactness#resolution} that it had then
- * @param defaulted those that have had a default other than NULL
+ * @param defaulted is no longer read
  */
 public record InexactColumns(Map<String, Integer> rounded, Set<String> defaulted) {
     static final InexactColumns NONE = new InexactColumns(Map.of(), Set.of());

@@ -1,6 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -11,6 +12,7 @@ import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -44,6 +46,18 @@ public final class Register {
                 .filter(sourceOffset -> !sourceOffset.text().isEmpty())
                 .map(SourceOffset::name)
                 .toList();
+    }
+
+    /** Without those that have been removed. */
+    public Map<String, SourceSpec> declared() {
+        var declared = new TreeMap<String, SourceSpec>();
+        for (String name : names()) {
+            read(name)
+                    .record()
+                    .filter(record -> !record.removed())
+                    .ifPresent(record -> declared.put(name, record.spec()));
+        }
+        return declared;
     }
 
     public long version(String name) {

@@ -92,26 +92,28 @@ public final class Sink implements AutoCloseable {
                 name, _ -> withSameNames(new Target(table, record().spec(), record().inexactColumnsOf(table))));
     }
 
-    /** Columns match by name, so one that was renamed here would lose its value in each row that is next written. */
+    /** A column that now names another field would hold the values of one in its old rows, and those of the other in new ones. */
     private Target withSameNames(Target target) {
         Map<Integer, String> before = record().columnNames().getOrDefault(target.id(), Map.of());
-        target.table().namesByFirstSlot().forEach((slot, name) -> {
-            if (!before.getOrDefault(slot, name).equals(name)) {
-                throw Halt.stopped(("column %s of %s was renamed to %s, and columns match by name; rename it back, or"
-                                + " run shunt reset-source once the origin has the new name")
-                        .formatted(before.get(slot), target.name(), name));
+        Map<Integer, String> here = target.table().namesByFirstSlot();
+        target.originNames().forEach((slot, name) -> {
+            if (!target.matcher().namesOf(here.get(slot)).contains(before.getOrDefault(slot, name))) {
+                throw Halt.stopped(
+                        ("column %1$s of %2$s came from %3$s, and would now come from %4$s; if that was renamed to"
+                                        + " this on either side, declare columns.%2$s.%1$s = [\"%4$s\", \"%3$s\"], or else run shunt reset-source")
+                                .formatted(here.get(slot), target.name(), before.get(slot), name));
             }
         });
         return target;
     }
 
-    /** The columns that the table has gained since the last commit, even under the name of one that it has lost. */
+    /** The followed columns that the table has gained since the last commit, even under the name of one that it has lost. */
     public List<String> addedColumns(Target target) {
-        Map<Integer, String> now = target.table().namesByFirstSlot();
+        Map<Integer, String> now = target.originNames();
         Map<Integer, String> before = record().columnNames().getOrDefault(target.id(), now);
         return now.keySet().stream()
                 .filter(slot -> !before.containsKey(slot))
-                .map(now::get)
+                .map(target.table().namesByFirstSlot()::get)
                 .toList();
     }
 
@@ -334,20 +336,6 @@ public final class Sink implements AutoCloseable {
                 record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale),
                 batch);
         rollBack();
-    }
-
-    /** Commits a position with no rows. All that has been added stays for the next commit. */
-    public void commitAlone(Object position) {
-        try (var nothing = new PendingChanges(database)) {
-            write(
-                    record().advance(
-                                    position,
-                                    0,
-                                    0,
-                                    targets.values(),
-                                    record().staleRows().orElse(StaleRows.NONE)),
-                    nothing);
-        }
     }
 
     /** Drops all that has been added since the last commit. */

@@ -2,11 +2,13 @@ package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,11 +22,12 @@ import java.util.stream.Collectors;
  * @param revision counts the commands that have changed it
  * @param position the reader's own JSON
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
- * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
+ * @param columnNames for each table's {@link Target#id}, its {@link Target#originNames} at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
  * @param staleRows a Kafka source's outlast a reset, as its old rows may. A release that does not know it skips it
  * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
  * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may. A release that does not know it leaves it out
+ * @param connectorSettings present if the connector passed when it was last asked: those of its settings that a reader needs, none of them secret
  */
 public record SourceRecord(
         long revision,
@@ -38,7 +41,8 @@ public record SourceRecord(
         long currentAtMillis,
         @Since(2) Optional<StaleRows> staleRows,
         @Since(3) Optional<String> positionBeforeReset,
-        @Since(3) Optional<Map<Integer, InexactColumns>> inexactColumns) {
+        @Since(3) Optional<Map<Integer, InexactColumns>> inexactColumns,
+        Optional<Map<String, String>> connectorSettings) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
@@ -56,7 +60,8 @@ public record SourceRecord(
                 System.currentTimeMillis(),
                 Optional.empty(),
                 Optional.empty(),
-                Optional.of(Map.of()));
+                Optional.of(Map.of()),
+                Optional.empty());
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -76,7 +81,9 @@ public record SourceRecord(
                 currentAtMillis,
                 staleRows,
                 positionBeforeReset,
-                inexactColumns);
+                inexactColumns,
+                connectorSettings.filter(
+                        _ -> next.kafka().equals(spec.kafka()) && next.tables().equals(spec.tables())));
     }
 
     public SourceRecord remove() {
@@ -92,7 +99,8 @@ public record SourceRecord(
                 currentAtMillis,
                 staleRows,
                 positionBeforeReset,
-                inexactColumns);
+                inexactColumns,
+                connectorSettings);
     }
 
     public SourceRecord reset() {
@@ -108,7 +116,48 @@ public record SourceRecord(
                 currentAtMillis,
                 staleRows.filter(_ -> spec.kafka().isPresent()),
                 position.or(() -> positionBeforeReset),
-                inexactColumns);
+                inexactColumns,
+                connectorSettings);
+    }
+
+    /**
+     * For rows that may be wrong. The position stays, and every column counts as just added. So the tables are copied or their topics read
+     * again, out of sight, and the source stops instead if a topic has lost its oldest records.
+     */
+    public SourceRecord toBeReadAgain() {
+        var unread = new HashMap<>(columnNames);
+        unread.replaceAll((_, _) -> Map.of());
+        return new SourceRecord(
+                revision,
+                spec,
+                removed,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                unread,
+                currentAtMillis,
+                staleRows,
+                positionBeforeReset,
+                inexactColumns,
+                connectorSettings);
+    }
+
+    public SourceRecord withConnectorSettings(Optional<Map<String, String>> checked) {
+        return new SourceRecord(
+                revision,
+                spec,
+                removed,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                columnNames,
+                currentAtMillis,
+                staleRows,
+                positionBeforeReset,
+                inexactColumns,
+                checked);
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
@@ -125,7 +174,8 @@ public record SourceRecord(
                 currentAtMillis,
                 staleRows,
                 positionBeforeReset,
-                inexactColumns);
+                inexactColumns,
+                connectorSettings);
     }
 
     /** The same, with all else put in those terms. {@code tables} has them by their ids in the cluster that was saved. */
@@ -150,14 +200,18 @@ public record SourceRecord(
                 currentAtMillis,
                 staleRows.map(stale -> stale.renumber(ids)),
                 positionBeforeReset,
-                inexactColumns.map(byTable -> Target.renumber(byTable, ids)));
+                inexactColumns.map(byTable -> Target.renumber(byTable, ids)),
+                Optional.empty());
     }
 
     /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
-    private static Map<Integer, String> bySlot(Collection<String> known, Catalog.Writable table) {
-        Map<Integer, String> now = table.namesByFirstSlot();
-        Iterator<String> gone =
-                known.stream().filter(name -> !now.containsValue(name)).iterator();
+    private Map<Integer, String> bySlot(Collection<String> known, Catalog.Writable table) {
+        List<String> columns = List.copyOf(table.namesByFirstSlot().values());
+        Map<Integer, String> now = Target.originNames(
+                table, new ColumnMatcher(spec, table.definition().name(), columns));
+        Iterator<String> gone = known.stream()
+                .filter(name -> !now.containsValue(name) && !TableDefinition.isRowId(name))
+                .iterator();
         var names = new HashMap<Integer, String>();
         now.forEach((slot, name) -> {
             if (known.contains(name) || gone.hasNext()) {
@@ -184,7 +238,8 @@ public record SourceRecord(
                 millis,
                 staleRows,
                 positionBeforeReset,
-                inexactColumns);
+                inexactColumns,
+                connectorSettings);
     }
 
     SourceRecord advance(
@@ -197,12 +252,11 @@ public record SourceRecord(
                 false,
                 changes + moreChanges,
                 rejected + moreRejected,
-                targets.stream()
-                        .collect(Collectors.toMap(
-                                Target::id, target -> target.table().namesByFirstSlot())),
+                targets.stream().collect(Collectors.toMap(Target::id, Target::originNames)),
                 currentAtMillis,
                 Optional.of(stale).filter(_ -> !stale.keys().isEmpty()),
                 Optional.empty(),
-                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns))));
+                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns))),
+                connectorSettings);
     }
 }

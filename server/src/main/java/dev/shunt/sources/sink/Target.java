@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** A table that a source writes. Rows are in the order of its columns. What does not fit is {@link Unreadable}. */
@@ -27,8 +26,6 @@ public final class Target {
     private final Object[] defaults;
     /** See {@link InexactColumns#rounded}. */
     private final Map<String, Integer> rounded = new TreeMap<>();
-    /** See {@link InexactColumns#defaulted}. */
-    private final Set<String> defaulted = new TreeSet<>();
 
     public Target(Catalog.Writable table) {
         this(table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
@@ -40,7 +37,7 @@ public final class Target {
 
     /** It forgets the columns that were {@link #widenedSince}, as the reader brings their values again. */
     Target(Catalog.Writable table, SourceSpec spec, InexactColumns before) {
-        this(table, new ColumnMatcher(spec, table.definition().name(), namesOf(table)), before);
+        this(table, ColumnMatcher.of(spec, table.definition()), before);
     }
 
     private Target(Catalog.Writable table, ColumnMatcher matcher, InexactColumns before) {
@@ -52,13 +49,6 @@ public final class Target {
         rounded.putAll(before.rounded());
         rounded.keySet().retainAll(columnNames());
         widenedSince(before).forEach(rounded::remove);
-        table.namesByFirstSlot().forEach((slot, name) -> {
-            if (before.defaulted().contains(name)
-                    || defaults[columnNames().indexOf(name)] != null
-                    || table.store().missingValues().get(slot).value() != null) {
-                defaulted.add(name);
-            }
-        });
     }
 
     public String name() {
@@ -93,6 +83,19 @@ public final class Target {
         return matcher;
     }
 
+    /** By the slot that each began in, what the declaration calls the columns at the origin. Local ones are left out. */
+    Map<Integer, String> originNames() {
+        return originNames(table, matcher);
+    }
+
+    static Map<Integer, String> originNames(Catalog.Writable table, ColumnMatcher matcher) {
+        var names = new TreeMap<Integer, String>();
+        table.namesByFirstSlot()
+                .forEach((slot, column) ->
+                        matcher.namesOf(column).stream().findFirst().ifPresent(name -> names.put(slot, name)));
+        return names;
+    }
+
     public List<Integer> keyColumns() {
         return table.definition().primaryKey();
     }
@@ -109,11 +112,6 @@ public final class Target {
     /** A row of the columns' defaults, to be filled in. */
     public Object[] newRow() {
         return defaults.clone();
-    }
-
-    /** Whether rows for which the origin had no such column may have something other than NULL in it. */
-    public boolean hasHadDefault(String column) {
-        return defaulted.contains(column);
     }
 
     /** From PostgreSQL's text, or null. */
@@ -163,7 +161,7 @@ public final class Target {
     }
 
     InexactColumns inexactColumns() {
-        return new InexactColumns(new TreeMap<>(rounded), new TreeSet<>(defaulted));
+        return new InexactColumns(new TreeMap<>(rounded), Set.of());
     }
 
     /** The columns that would now keep more of the values that they had rounded. */

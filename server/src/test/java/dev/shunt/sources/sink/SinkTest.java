@@ -101,7 +101,7 @@ class SinkTest {
 
         database.define(renamed);
         assertThatThrownBy(() -> claim(register.read("feed")).target("counts"))
-                .hasMessageContaining("column amount of counts was renamed to total");
+                .hasMessageContaining("column total of counts came from amount");
 
         database.define(TABLE.replace(")", ", added INT)"));
         assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("amount", "added");

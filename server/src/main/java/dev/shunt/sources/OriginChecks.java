@@ -1,0 +1,64 @@
+package dev.shunt.sources;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.sources.connector.ConnectorCheck;
+import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.sink.ColumnMatcher;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Asks a source's origin, before anything is applied, whether the source would stop. It asks only about what is to change, so a source
+ * that has stopped already holds up no other edit.
+ */
+final class OriginChecks {
+    private final Catalog live;
+    private final List<SourceFile> definitions;
+
+    /** {@code definitions} are those that are to replace or join the live ones. */
+    OriginChecks(Catalog live, List<SourceFile> definitions) {
+        this.live = live;
+        this.definitions = definitions;
+    }
+
+    Optional<String> refusalOf(SourceSpec spec, boolean isChanged) {
+        if (isChanged && ConnectorCheck.of(spec) instanceof ConnectorCheck.Failed(String why)) {
+            return Optional.of(why);
+        }
+        try {
+            return spec.postgres().flatMap(server -> lackingColumn(spec, server, isChanged));
+        } catch (Halt halt) {
+            return Optional.of(halt.getMessage());
+        } catch (SqlException _) {
+            // The planner tells of a mistake in the SQL, and better.
+            return Optional.empty();
+        }
+    }
+
+    private Optional<String> lackingColumn(SourceSpec spec, SourceSpec.Postgres server, boolean isChanged) {
+        var text = new GraphText(definitions);
+        var matchers = new TreeMap<String, ColumnMatcher>();
+        spec.tables().forEach((name, origin) -> {
+            Optional<TableDefinition> before = live.table(name);
+            text.sqlOf(name)
+                    .filter(_ -> text.isTable(name))
+                    .map(sql -> new GraphReader()
+                            .read(List.of(new SourceFile(name, sql + "\n;")))
+                            .tables()
+                            .getFirst())
+                    .or(() -> before)
+                    .filter(table ->
+                            isChanged || !before.map(TableDefinition::fields).equals(Optional.of(table.fields())))
+                    .ifPresent(table -> matchers.put(origin, ColumnMatcher.of(spec, table)));
+        });
+        return matchers.isEmpty() ? Optional.empty() : PostgresReader.findLackingColumn(server, matchers);
+    }
+}

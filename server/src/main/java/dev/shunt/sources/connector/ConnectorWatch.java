@@ -1,0 +1,90 @@
+package dev.shunt.sources.connector;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.value.SqlException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks a source's connector before a run, and now and then during it. The log keeps the last verdict, so a source that has passed
+ * goes on while Kafka Connect is out of reach, also on another node. Changing the verdict fences the run, as any change of the record does.
+ */
+public final class ConnectorWatch implements AutoCloseable {
+    private static final Duration EVERY = Duration.ofSeconds(5);
+
+    private final Register register;
+    private final String source;
+    private final SourceSpec spec;
+    private final Thread thread;
+
+    private ConnectorWatch(Register register, String source, SourceSpec spec) {
+        this.register = register;
+        this.source = source;
+        this.spec = spec;
+        thread = Thread.ofVirtual().name("connector-" + source).unstarted(this::watch);
+    }
+
+    /** @throws Halt unless a run may begin from this record */
+    public static ConnectorWatch start(Register register, String source, SourceRecord record) {
+        var watch = new ConnectorWatch(register, source, record.spec());
+        switch (ConnectorCheck.of(record.spec())) {
+            case ConnectorCheck.Failed(String why) -> {
+                watch.note(Optional.empty());
+                throw Halt.stopped(why);
+            }
+            case ConnectorCheck.Unknown(String why) -> {
+                if (record.connectorSettings().isEmpty()) {
+                    throw Halt.retrying(why);
+                }
+            }
+            case ConnectorCheck.Passed(Optional<Map<String, String>> settings) -> {
+                if (!settings.equals(record.connectorSettings())) {
+                    watch.note(settings);
+                    throw Halt.restarting("its connector has been checked");
+                }
+            }
+        }
+        if (record.connectorSettings().isPresent()) {
+            watch.thread.start();
+        }
+        return watch;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void watch() {
+        try {
+            while (true) {
+                Thread.sleep(EVERY);
+                checkAgain();
+            }
+        } catch (InterruptedException _) {
+            // The run has ended.
+        }
+    }
+
+    private void checkAgain() {
+        try {
+            switch (ConnectorCheck.of(spec)) {
+                case ConnectorCheck.Passed(Optional<Map<String, String>> settings) -> note(settings);
+                case ConnectorCheck.Failed _ -> note(Optional.empty());
+                case ConnectorCheck.Unknown _ -> {}
+            }
+        } catch (SqlException _) {
+            // The log was out of reach, and is tried again.
+        }
+    }
+
+    private void note(Optional<Map<String, String>> settings) {
+        register.update(
+                source,
+                now -> now.map(record -> record.spec().equals(spec) ? record.withConnectorSettings(settings) : record));
+    }
+}

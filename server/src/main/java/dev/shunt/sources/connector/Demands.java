@@ -1,0 +1,136 @@
+package dev.shunt.sources.connector;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+
+/** The settings that a connector needs, as of Debezium 3.7. docs/sources.md says what is lost without each. */
+final class Demands {
+    /** {@code allowed} begins with the one to advise. */
+    private record Demand(String setting, boolean isMetByDefault, List<String> allowed) {
+        boolean isMetBy(ConnectorSettings settings) {
+            return settings.get(setting)
+                    .map(value -> allowed.stream().anyMatch(value::equalsIgnoreCase))
+                    .orElse(isMetByDefault);
+        }
+    }
+
+    private static final List<Demand> OF_ALL = List.of(
+            set("provide.transaction.metadata", "true"),
+            set("skipped.operations", "none"),
+            // The worker's own converter cannot be seen, and the next two count only if the connector names one.
+            set("value.converter", "org.apache.kafka.connect.json.JsonConverter", "JsonConverter"),
+            set("value.converter.replace.null.with.default", "false"),
+            keep("value.converter.schemas.enable", "true"),
+            keep("decimal.handling.mode", "precise", "string"),
+            keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
+            keep("snapshot.mode", "initial", "always", "when_needed"),
+            keep("include.unknown.datatypes", "false"),
+            keep("errors.tolerance", "none"),
+            keep("event.processing.failure.handling.mode", "fail"),
+            keep("producer.override.acks", "all", "-1"),
+            keep("unavailable.value.placeholder", "__debezium_unavailable_value"),
+            keep("topic.delimiter", "."),
+            keep("topic.transaction", "transaction"));
+
+    private static final List<Demand> OF_POSTGRES = List.of(
+            set("plugin.name", "pgoutput"),
+            set("interval.handling.mode", "string"),
+            set("publish.via.partition.root", "true"),
+            keep("slot.drop.on.stop", "false"),
+            keep("snapshot.isolation.mode", "serializable", "repeatable_read"));
+
+    private static final List<Demand> OF_MYSQL =
+            List.of(set("bigint.unsigned.handling.mode", "precise"), keep("inconsistent.schema.handling.mode", "fail"));
+
+    /** These drop, alter or reroute records, in ways that only their authors know. */
+    private static final Pattern FORBIDDEN =
+            Pattern.compile("transforms|converters|post\\.processors|message\\.key\\.columns"
+                    + "|topic\\.naming\\.strategy|transaction\\.metadata\\.factory"
+                    + "|column\\.(mask\\.with|truncate\\.to)\\.\\d+\\.chars|column\\.mask\\.hash\\..*");
+
+    /** The name of one that hashes a column ends in its secret. */
+    private static final Pattern SALT = Pattern.compile("(?<=\\.salt\\.).*");
+
+    private static final Pattern UNESCAPED_COMMA = Pattern.compile("(?<!\\\\),");
+
+    private Demands() {}
+
+    /** What must be done to a connector that is to fill these topics. It repeats none of its values. */
+    static List<String> unmetBy(ConnectorSettings settings, Collection<String> topics) {
+        String kind = settings.get("connector.class").orElse("").replaceAll(".*\\.|Connector$", "");
+        boolean isPostgres = kind.equals("Postgres");
+        if (!isPostgres && !kind.equals("MySql") && !kind.equals("MariaDb")) {
+            return List.of(
+                    "make connector.class Debezium's for PostgreSQL, MySQL or MariaDB, as no other can be checked");
+        }
+        List<String> toSet = Stream.concat(OF_ALL.stream(), (isPostgres ? OF_POSTGRES : OF_MYSQL).stream())
+                .filter(demand -> !demand.isMetBy(settings))
+                .map(demand -> demand.setting + "=" + demand.allowed.getFirst())
+                .toList();
+        List<String> toRemove = settings.names().stream()
+                .filter(name ->
+                        FORBIDDEN.matcher(name).matches() && settings.get(name).isPresent())
+                .map(name -> SALT.matcher(name).replaceFirst("..."))
+                .toList();
+        var unmet = new ArrayList<String>();
+        if (!toSet.isEmpty()) {
+            unmet.add("set " + String.join(", ", toSet));
+        }
+        if (!toRemove.isEmpty()) {
+            unmet.add("remove " + String.join(", ", toRemove));
+        }
+        topics.stream()
+                .sorted()
+                .flatMap(topic -> whyNotFilled(topic, settings, isPostgres ? "schema" : "database").stream())
+                .forEach(unmet::add);
+        return unmet;
+    }
+
+    /** A topic that the connector does not write would pass for an empty table, or one that never changes. */
+    private static Optional<String> whyNotFilled(String topic, ConnectorSettings settings, String namespace) {
+        String prefix = settings.get("topic.prefix").orElse("") + ".";
+        String table = topic.startsWith(prefix) ? topic.substring(prefix.length()) : "";
+        if (!table.contains(".")) {
+            return Optional.of("make topic.prefix fit %s, which must be PREFIX.SCHEMA.TABLE".formatted(topic));
+        }
+        return listAgainst(table, "table", settings)
+                .or(() -> listAgainst(table.substring(0, table.indexOf('.')), namespace, settings))
+                .map(list -> "let %s through %s".formatted(table, list));
+    }
+
+    private static Optional<String> listAgainst(String name, String kind, ConnectorSettings settings) {
+        String included = kind + ".include.list";
+        String excluded = kind + ".exclude.list";
+        if (settings.get(included).filter(patterns -> !matches(patterns, name)).isPresent()) {
+            return Optional.of(included);
+        }
+        return settings.get(excluded)
+                .filter(patterns -> matches(patterns, name))
+                .map(_ -> excluded);
+    }
+
+    private static boolean matches(String patterns, String name) {
+        try {
+            return UNESCAPED_COMMA
+                    .splitAsStream(patterns)
+                    .map(pattern -> Pattern.compile(pattern.strip().replace("\\,", ","), Pattern.CASE_INSENSITIVE))
+                    .anyMatch(pattern -> pattern.matcher(name).matches());
+        } catch (PatternSyntaxException _) {
+            // The connector does not start with it either.
+            return false;
+        }
+    }
+
+    private static Demand set(String setting, String... allowed) {
+        return new Demand(setting, false, List.of(allowed));
+    }
+
+    private static Demand keep(String setting, String... allowed) {
+        return new Demand(setting, true, List.of(allowed));
+    }
+}

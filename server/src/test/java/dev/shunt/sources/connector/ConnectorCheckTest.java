@@ -1,0 +1,91 @@
+package dev.shunt.sources.connector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.SourceSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectorCheckTest {
+    private static final String FAITHFUL = """
+            connector.class=io.debezium.connector.postgresql.PostgresConnector
+            database.password=sesame
+            topic.prefix=shop.eu
+            plugin.name=pgoutput
+            provide.transaction.metadata=true
+            skipped.operations=none
+            interval.handling.mode=string
+            publish.via.partition.root=true
+            value.converter=org.apache.kafka.connect.json.JsonConverter
+            value.converter.replace.null.with.default=false
+            """;
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            skipped.operations=                               | set skipped.operations=none.
+            skipped.operations=t                              | set skipped.operations=none.
+            value.converter.schemas.enable=false              | set value.converter.schemas.enable=true.
+            decimal.handling.mode=double                      | set decimal.handling.mode=precise.
+            snapshot.mode=no_data                             | set snapshot.mode=initial.
+            errors.tolerance=sesame                           | set errors.tolerance=none.
+            transforms=flat                                   | remove transforms.
+            column.mask.hash.SHA-256.with.salt.sesame=a.b.c   | remove column.mask.hash.SHA-256.with.salt.
+            column.truncate.to.20.chars=a.b.c                 | remove column.truncate.to.20.chars.
+            topic.prefix=shop.us                              | make topic.prefix fit shop.eu.public.orders
+            table.include.list=public.order,public.orders_old | let public.orders through table.include.list
+            table.exclude.list=a.b, public.ORD.*              | let public.orders through table.exclude.list
+            schema.include.list=sales                         | let public.orders through schema.include.list
+            connector.class=MySqlConnector                    | set bigint.unsigned.handling.mode=precise.
+            connector.class=SqlServerConnector                | no other can be checked
+            """)
+    void aSettingThatLosesInformationIsNamedAndNoValueIsRepeated(String setting, String advice) throws IOException {
+        assertThat(check("c.properties", FAITHFUL + setting))
+                .isInstanceOfSatisfying(
+                        ConnectorCheck.Failed.class,
+                        failed -> assertThat(failed.why()).contains(advice).doesNotContain("sesame"));
+    }
+
+    @Test
+    void eitherKindOfFileIsReadAndNoSecretIsKept() throws IOException {
+        String json = FAITHFUL.strip()
+                .replaceAll("(?m)^(.*?)=(.*)$", "\"$1\": \"$2\"")
+                .replace("\n", ",")
+                .replace("\"true\"", "true");
+        ConnectorCheck passed = check(
+                "c.properties",
+                "\uFEFF" + FAITHFUL.replace("\n", " \r\n") + "transforms=\ntable.include.list=public.(a|orders)");
+        assertThat(passed).isInstanceOf(ConnectorCheck.Passed.class);
+        assertThat(passed.toString()).contains("shop.eu").doesNotContain("sesame");
+        assertThat(check("c.json", "{" + json + "}")).isEqualTo(passed);
+        assertThat(check("c.json", "\uFEFF{\"name\": \"c\", \"config\": {" + json + "}}"))
+                .isEqualTo(passed);
+    }
+
+    @Test
+    void aFileThatCannotBeParsedIsNotQuoted() throws IOException {
+        assertThat(check("c.json", "{\"database.password\": sesame}"))
+                .isInstanceOfSatisfying(
+                        ConnectorCheck.Unknown.class,
+                        unknown ->
+                                assertThat(unknown.why()).contains("not JSON").doesNotContain("sesame"));
+    }
+
+    private ConnectorCheck check(String file, String text) throws IOException {
+        String path = Files.writeString(folder.resolve(file), text).toString();
+        return ConnectorCheck.of(Json.read(
+                Json.write(Map.of(
+                        "tables", Map.of("orders", "shop.eu.public.orders"),
+                        "kafka", Map.of("brokers", "", "format", "debezium", "connector", path))),
+                SourceSpec.class));
+    }
+}
