@@ -5,6 +5,7 @@ import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.topology.MembershipState;
+import dev.shunt.value.SqlState;
 import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -205,7 +206,8 @@ public final class LocalNodes {
                 }
             } catch (SQLException notYet) {
                 checkAlive(started);
-                if (System.nanoTime() - deadline > 0) {
+                boolean isImporting = SqlState.NOT_IN_PREREQUISITE_STATE.code().equals(notYet.getSQLState());
+                if (System.nanoTime() - deadline > 0 && !isImporting) {
                     throw new Unreachable("node " + number + " does not serve: " + notYet.getMessage() + "\nSee "
                             + node(number).output());
                 }

@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceHost;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.ledger.Import;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.load.KeyReader;
 import dev.shunt.log.ReplicatedLog;
@@ -88,6 +89,11 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serve(
                 ToCoordinator.SOURCE_OFFSETS,
                 (_, point) -> loop.submit(() -> current().sourceOffsetsAt(point)));
+        transport.serve(
+                Import.PROGRESS, (_, _) -> loop.submit(() -> current().imports().progress()));
+        transport.serve(
+                Import.STEP,
+                (_, request) -> loop.submit(() -> current().imports().take(request)));
         transport.serve(
                 ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(

@@ -56,6 +56,11 @@ public record ClusterState(
         return Optional.of(new ClusterState(shape, next, placement, generation, checkpoint, published, journal));
     }
 
+    ClusterState importing(Step.BeginImport step) {
+        return new ClusterState(
+                Optional.of(step.shape()), step.users(), placement, generation, checkpoint, published, step.journal());
+    }
+
     ClusterState placed(Placement next) {
         return new ClusterState(shape, users, next, generation, checkpoint, published, journal);
     }

@@ -11,7 +11,7 @@ public record Entry(long term, Step step) {
 
     /** A plan is large and repetitive. Rows are not worth the time. */
     public byte[] encode() {
-        boolean compress = step instanceof Step.BeginMigration;
+        boolean compress = step instanceof Step.BeginMigration || step instanceof Step.BeginImport;
         byte[] body = compress ? Codec.encodeCompressed(this) : Codec.encode(this);
         return ByteBuffer.allocate(1 + body.length)
                 .put(compress ? COMPRESSED : PLAIN)

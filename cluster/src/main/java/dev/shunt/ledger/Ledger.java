@@ -60,6 +60,7 @@ public final class Ledger implements LogApplier {
             Chronicle chronicle,
             SetAsides setAside,
             long publishedAtMillis,
+            Import.Stage importStage,
             Optional<Interim> interim,
             Optional<Step.AdoptSemantics> semantics,
             TwinnedLoads twinned,
@@ -73,6 +74,11 @@ public final class Ledger implements LogApplier {
     private boolean holdsUpgrades;
     private TwinnedLoads twinned = TwinnedLoads.NONE;
     private long publishedAtMillis;
+    private Import.Stage importStage = Import.Stage.AWAITED;
+
+    /** Not part of the replicated state. */
+    private boolean expectsImport;
+
     private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
     private Optional<Interim> interim = Optional.empty();
@@ -87,6 +93,24 @@ public final class Ledger implements LogApplier {
 
     public ClusterState state() {
         return state;
+    }
+
+    /** For a node of a cluster that begins with an {@link Import}, which its log may not show yet. */
+    public synchronized void expectImport() {
+        expectsImport = true;
+    }
+
+    /** A cluster that has no import counts as one in which it is over. */
+    public synchronized boolean hasReached(Import.Stage stage) {
+        return importStage.compareTo(stage) >= 0 || (importStage == Import.Stage.AWAITED && !expectsImport);
+    }
+
+    public synchronized Import.Progress importProgress() {
+        return new Import.Progress(importStage, transactions.sourceOffsetsAt(committed()), isSaved());
+    }
+
+    private boolean isSaved() {
+        return !hasLargeLoad() && state.checkpoint().point().covers(committed());
     }
 
     /** It waits for an entry that is being applied, so that it is never behind {@link #state}. */
@@ -341,7 +365,7 @@ public final class Ledger implements LogApplier {
 
     /** As of {@link #committed}. */
     public synchronized List<SourceOffset> sourceOffsets() {
-        return transactions.sourceOffsetsAt(committed());
+        return importStage == Import.Stage.RUNNING ? List.of() : transactions.sourceOffsetsAt(committed());
     }
 
     /** Empty if a checkpoint has passed the point, or this node has not reached it. */
@@ -420,6 +444,8 @@ public final class Ledger implements LogApplier {
             }
             case Step.OpenLoad(long load) -> transactions.loads().open(load) ? Verdict.APPLIED : Verdict.VOID;
             case Step.AbandonLoad(long load) -> transactions.abandonLoad(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.BeginImport step -> begin(step);
+            case Step.EndImport step -> end(step);
             case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
             case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
@@ -453,6 +479,26 @@ public final class Ledger implements LogApplier {
             }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
+    }
+
+    private Verdict begin(Step.BeginImport step) {
+        if (importStage != Import.Stage.AWAITED || state.journal().lastMigration() > 0) {
+            return Verdict.VOID;
+        }
+        Verdict verdict = moveTo(Optional.of(state.importing(step)));
+        importStage = Import.Stage.RUNNING;
+        chronicle = step.chronicle();
+        setAside = SetAsides.ofImported(step.journal().live(), step.atMillis());
+        return verdict;
+    }
+
+    private Verdict end(Step.EndImport step) {
+        if (importStage != Import.Stage.RUNNING || !isSaved()) {
+            return Verdict.VOID;
+        }
+        importStage = Import.Stage.OVER;
+        transactions.replaceSourceOffsets(step.sourceOffsets());
+        return Verdict.APPLIED;
     }
 
     private Verdict requeue(Step.Requeue step) {
@@ -567,6 +613,7 @@ public final class Ledger implements LogApplier {
                 chronicle,
                 setAside,
                 publishedAtMillis,
+                importStage,
                 interim,
                 semantics,
                 twinned,
@@ -581,6 +628,7 @@ public final class Ledger implements LogApplier {
         chronicle = saved.chronicle;
         setAside = saved.setAside;
         publishedAtMillis = saved.publishedAtMillis;
+        importStage = saved.importStage;
         interim = saved.interim;
         semantics = saved.semantics;
         twinned = saved.twinned;

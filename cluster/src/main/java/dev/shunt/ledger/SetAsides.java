@@ -37,6 +37,19 @@ import java.util.stream.Stream;
 public record SetAsides(List<SetAside> all) {
     static final SetAsides NONE = new SetAsides(List.of());
 
+    /** All that a version derives from its tables. */
+    static SetAsides ofImported(GraphVersion version, long atMillis) {
+        List<StoreId> derived = version.dataflow().stores().stream()
+                .filter(Store.Derived.class::isInstance)
+                .map(Store::id)
+                .toList();
+        String reason = "an upgrade builds all views again";
+        return derived.isEmpty()
+                ? NONE
+                : new SetAsides(
+                        List.of(new SetAside(derived, SetAside.Cause.IMPORTED, reason, atMillis, Optional.empty())));
+    }
+
     /** What the shards must keep, in place of the journal's dataflow. */
     public Dataflow over(Journal journal) {
         Dataflow planned = journal.dataflow();

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.change.Phase;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Interim;
@@ -50,6 +51,13 @@ public sealed interface Step {
     record OpenLoad(long load) implements Step {}
 
     record AbandonLoad(long load) implements Step {}
+
+    /** The first step of an {@link Import}. No store but the tables is computed until its views are built afterwards. */
+    record BeginImport(ClusterShape shape, Users users, Journal journal, Chronicle chronicle, long atMillis)
+            implements Step {}
+
+    /** Void unless a checkpoint holds all writes. The source offsets replace the importer's. */
+    record EndImport(List<SourceOffset> sourceOffsets) implements Step {}
 
     record Reshape(ClusterShape shape) implements Step {}
 

@@ -84,6 +84,10 @@ final class Transactions {
         return sourceOffsets.at(point);
     }
 
+    void replaceSourceOffsets(List<SourceOffset> others) {
+        sourceOffsets.replaceAll(backlog.end(), others);
+    }
+
     void trimTo(CommitPoint point) {
         backlog.trimTo(point);
         sourceOffsets.forgetBefore(point);

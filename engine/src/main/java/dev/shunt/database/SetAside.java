@@ -18,6 +18,8 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
     public enum Cause {
         /** One write changed too many of their rows for an epoch. They are being built again. */
         HEAVY_WRITE(SqlState.NOT_IN_PREREQUISITE_STATE),
+        /** Only the tables' rows were imported. They are being built, which no estimate may refuse. */
+        IMPORTED(SqlState.NOT_IN_PREREQUISITE_STATE),
         /** Another release or JDK has computed them, or would. They are built again once the nodes agree. */
         OTHER_SEMANTICS(SqlState.NOT_IN_PREREQUISITE_STATE),
         /** A rebuild had stopped them, and begins again. They are being built again. */

@@ -51,6 +51,9 @@ final class FoundingDiscovery implements FoundingSource {
 
     @Override
     public synchronized void heard(NodeId peer, Founding theirs) {
+        if (theirs.equals(Founding.VISITOR)) {
+            return;
+        }
         if (settings.firstStart()
                 && settings.peers().stream().noneMatch(named -> named.id().equals(peer))) {
             // Nodes that were added to the earlier cluster may still be running, and calling.
@@ -86,6 +89,7 @@ final class FoundingDiscovery implements FoundingSource {
                         .findFirst()
                         .or(this::ofMostFounders)
                         .or(() -> foundWith(token));
+            case Founding.Visitor _ -> Optional.empty();
             case Founding.Unknown _ -> settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
         };
         settled.ifPresent(this::become);

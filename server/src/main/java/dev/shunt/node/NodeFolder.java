@@ -27,6 +27,16 @@ public record NodeFolder(Path path) {
         return path.resolve("node.log");
     }
 
+    /** Where a node keeps its data while an {@link Importer} needs what the folder held before, and until its next start. */
+    public Path staging() {
+        return path.resolve("import");
+    }
+
+    /** Makes the folder that of a node of this release and founding. */
+    public void identify(NodeSettings settings, Founding founding) throws IOException {
+        new FolderIdentity(this, settings).save(founding);
+    }
+
     /** The lock, unlike a process id, cannot be left over from a crash or a copy of the disk. */
     public boolean isInUse() throws IOException {
         if (!Files.exists(lockFile())) {
@@ -55,7 +65,7 @@ public record NodeFolder(Path path) {
         return new CheckedFile(shapeFile()).read().map(json -> Json.read(json, ClusterShape.class));
     }
 
-    void save(ClusterShape shape) throws IOException {
+    public void save(ClusterShape shape) throws IOException {
         new CheckedFile(shapeFile()).write(Json.write(shape));
     }
 
@@ -70,7 +80,7 @@ public record NodeFolder(Path path) {
     }
 
     Path log() {
-        return path.resolve("log");
+        return data().resolve("log");
     }
 
     Path canary() {
@@ -78,7 +88,7 @@ public record NodeFolder(Path path) {
     }
 
     Path loads() {
-        return path.resolve("loads");
+        return data().resolve("loads");
     }
 
     Path scratch() {
@@ -86,7 +96,7 @@ public record NodeFolder(Path path) {
     }
 
     Path shards() {
-        return path.resolve("shards");
+        return data().resolve("shards");
     }
 
     /** Takes the folder for this process. */
@@ -102,6 +112,7 @@ public record NodeFolder(Path path) {
             LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
             lock = channel.tryLock();
         }
+        CheckedFile.replace(pidFile(), Long.toString(ProcessHandle.current().pid()));
         return lock;
     }
 
@@ -111,7 +122,6 @@ public record NodeFolder(Path path) {
         if (settings.credentials().isPresent()) {
             closeToOthers();
         }
-        CheckedFile.replace(pidFile(), Long.toString(ProcessHandle.current().pid()));
         return founding;
     }
 
@@ -152,12 +162,16 @@ public record NodeFolder(Path path) {
         }
     }
 
+    private Path data() {
+        return Files.isDirectory(staging()) ? staging() : path;
+    }
+
     private Path shapeFile() {
-        return path.resolve("shape");
+        return data().resolve("shape");
     }
 
     private Path usersFile() {
-        return path.resolve("users");
+        return data().resolve("users");
     }
 
     private Path lockFile() {

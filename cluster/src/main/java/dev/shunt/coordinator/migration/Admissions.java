@@ -10,6 +10,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
@@ -270,7 +271,10 @@ public final class Admissions {
                 isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, excuse.apply(first)))
-                .thenApply(beginsAgain(journal, request) ? Ruling::whateverTheEstimate : excuse)
+                .thenApply(
+                        beginsAgain(journal, request) || buildsImported(request, planned)
+                                ? Ruling::whateverTheEstimate
+                                : excuse)
                 .thenCompose(ruling -> ruling.patchMayOverrun
                         ? withoutPatches(journal, request, blockers, planned, ruling)
                         : secondCopy(journal, request, planned, ruling)
@@ -307,6 +311,13 @@ public final class Admissions {
         boolean mends =
                 planned.edits().isEmpty() && !term.ledger().setAside().all().isEmpty();
         return (mends && budgetOf(request).isUnlimited()) || beginsAgain(journal, request);
+    }
+
+    /** They were live before the import. */
+    private boolean buildsImported(PlanRequest request, PlannedChange planned) {
+        return planned.edits().isEmpty()
+                && budgetOf(request).isUnlimited()
+                && term.ledger().setAside().all().stream().anyMatch(group -> group.cause() == SetAside.Cause.IMPORTED);
     }
 
     private static boolean beginsAgain(Journal journal, PlanRequest request) {
