@@ -1,5 +1,6 @@
 package dev.shunt.client;
 
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.StatusApi;
@@ -239,10 +240,17 @@ public final class LocalNodes {
     private static void awaitSettled(LocalLayout layout) throws InterruptedException {
         long deadline = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
         try (var client = new AdminClient(layout.url())) {
-            while (!client.status().healthy() && System.nanoTime() - deadline < 0) {
+            while (!isSettled(client.status()) && System.nanoTime() - deadline < 0) {
                 Thread.sleep(POLL);
             }
         }
+    }
+
+    /** A source that has failed keeps the cluster from being healthy, however long one waits. */
+    private static boolean isSettled(StatusApi.Status status) {
+        return status.healthy()
+                || (status.sources().stream().anyMatch(SourceStatus::hasFailed)
+                        && status.nodes().stream().allMatch(node -> node.up() && node.replicasBehind() == 0));
     }
 
     private void save(LocalLayout layout) throws IOException {
