@@ -91,35 +91,40 @@ def members(stage):
 # Upgrading
 
 def upgrade(stage):
-    """From 40f579d, a node at a time and one of them back again, amid migrations. Then `upgrade --finish`, and a crash."""
+    """From a release, by stopping all nodes: under load, with a hold and a running migration, and with a crash in the conversion."""
     if not stage.old_launcher:
         raise RuntimeError("upgrade needs --old LAUNCHER")
+    new_launcher = stage.harness.launcher
 
     def old_fleet(*arguments):
         fleet = Fleet(*arguments)
-        fleet.launchers = dict.fromkeys(fleet.members, stage.old_launcher)
+        fleet.launcher = stage.old_launcher
         return fleet
     fleet, clients, analysts = stage.open(FAMILIES, new_fleet=old_fleet, a=6)
-    analysts.keep_changing(TEAMS)
+    analysts.apply(analysts.draft("green", "joined_a"))
+    held = analysts.apply(analysts.draft("green", "running_a"), "--hold")
+    stage.finish(background(Slab(clients, "a", 4).copy, stage.roles()[1]))
+    running = analysts.begin(analysts.draft("green", "ranked_a"), "--cpu-share", "4%")
+    with subprocess.Popen([fleet.launcher, *analysts.arguments(running), "--url", fleet.url()],
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
+        fleet.when(lambda status: analysts.find(status, running, "filling"), 30)
+        command.kill()
+    must(stage, ["P55"], held["code"] == 0 and "id" in running, "the old release has not begun the two migrations")
 
-    def restart(name, node, launcher):
-        stage.aim()
-        with stage.fault(name, node, safety=["P55"], timing=["P55"]):
-            fleet.kill(node)
-            fleet.launchers[node] = launcher
-            fleet.start(node)
-            sleep(2)
-    leader, first, last = stage.roles()
-    restart("upgrade a follower", first, fleet.launcher)
-    stage.finish(background(Slab(clients, "a", 4).copy, first))
-    restart("upgrade the coordinator", leader, fleet.launcher)
-    expect(stage, ["P55"], (3,), "upgrade", "--finish")
-    restart("a node goes back to the old release", first, stage.old_launcher)
-    restart("upgrade it again", first, fleet.launcher)
-    restart("upgrade the last", last, fleet.launcher)
+    with stage.fault("stop all nodes, and start the new release", *fleet.members, safety=["P55"], stops=FAMILIES):
+        fleet.kill(*fleet.members)
+        fleet.launcher = new_launcher
+        fleet.restart(*fleet.members)
+        sleep(stage.chance.uniform(2, 10))
+        fleet.kill(*fleet.members)
+        fleet.restart(*fleet.members)
+        must(stage, ["P55"], fleet.when(lambda status: status.get("healthy") and not status["set_aside"], 180),
+             f"the views are not built after 180 s: {fleet.vitals}")
+    analysts.conclude(running, "wait", str(running["id"]))
+    must(stage, ["P55"], fleet.when(lambda status: analysts.find(status, held, "held"), 120), f"the hold is not ready again: {fleet.vitals}")
+    analysts.promote(held)
+    analysts.keep_changing(TEAMS)
     stage.aim()
-    with stage.phase("finish the upgrade", safety=["P55"], timing=["P55"]):
-        expect(stage, ["P55"], (0,), "upgrade", "--finish")
     stage.crash("kill all, after the upgrade", *fleet.members, down=0, safety=["P55"])
     node = stage.roles()[1]
     with stage.fault("the old release is started on an upgraded folder", node, safety=["P55"]):
@@ -130,8 +135,8 @@ def upgrade(stage):
             said = ended.stdout + ended.stderr
         except subprocess.TimeoutExpired:
             said = "it still runs after 40 s"
-        stage.record.check(["P55"], "level" in said, f"the old release does not name the feature level: {said[-300:]}")
-        fleet.launchers[node] = fleet.launcher
+        stage.record.check(["P55"], "newer release" in said, f"the old release does not name the format: {said[-300:]}")
+        del fleet.launchers[node]
         fleet.start(node)
 
 
