@@ -1,6 +1,7 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.coordinator.command.Administration;
+import dev.shunt.coordinator.command.Imports;
 import dev.shunt.coordinator.command.Membership;
 import dev.shunt.coordinator.command.Monitor;
 import dev.shunt.coordinator.command.Upgrades;
@@ -33,6 +34,7 @@ import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.ledger.Import;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -68,6 +70,7 @@ final class Coordinator {
     private final RetentionTimer retention;
     private final Monitor monitor;
     private final Upgrades upgrades;
+    private final Imports imports;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
@@ -99,6 +102,7 @@ final class Coordinator {
         lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         upgrades = new Upgrades(term, roster, semantics);
+        imports = new Imports(term);
         administration = new Administration(
                 term,
                 intake,
@@ -125,6 +129,10 @@ final class Coordinator {
 
     CompletableFuture<WriteResult> write(WritePart part) {
         return locks.submit(part);
+    }
+
+    Imports imports() {
+        return imports;
     }
 
     DeleteLocks locks() {
@@ -163,6 +171,8 @@ final class Coordinator {
     }
 
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {
+        // No client can read or write without one.
+        imports.require(Import.Stage.OVER);
         return layouts.encoded(request);
     }
 
@@ -180,10 +190,12 @@ final class Coordinator {
     }
 
     CompletableFuture<Users> users() {
+        imports.require(Import.Stage.RUNNING);
         return CompletableFuture.completedFuture(term.state().users());
     }
 
     CompletableFuture<String> administer(ToCoordinator.Command command) {
+        imports.require(Import.Stage.OVER);
         return administration.run(command);
     }
 
@@ -191,12 +203,17 @@ final class Coordinator {
         if (!term.hasEnded()) {
             term.wake();
             locks.review();
-            term.sources().review();
+            if (imports.hasReached(Import.Stage.OVER)) {
+                term.sources().review();
+            }
             term.loop().schedule(LeaderTerm.TICK, this::tick);
         }
     }
 
     private void review() {
+        if (!imports.hasReached(Import.Stage.RUNNING)) {
+            return;
+        }
         pace.meter().committed(term.loop().now(), term.ledger().committed());
         prober.review();
         roster.review();
@@ -207,12 +224,13 @@ final class Coordinator {
         membership.review();
         upgrades.review();
         semantics.review();
-        if (semantics.isAdopted()) {
-            migrations.review();
-            queue.review();
+        if (imports.hasReached(Import.Stage.OVER)) {
+            if (semantics.isAdopted()) {
+                migrations.review();
+                queue.review();
+            }
+            rebuilds.review(generations.isServing());
         }
-        rebuilds.review(generations.isServing());
-        replanning.review(generations.isServing());
         fallback.review();
         retention.review();
         layouts.review();

@@ -38,6 +38,11 @@ final class SourceOffsets {
         moves.computeIfAbsent(sourceOffset.name(), _ -> new TreeMap<>()).put(point, sourceOffset);
     }
 
+    void replaceAll(CommitPoint point, List<SourceOffset> sourceOffsets) {
+        moves.clear();
+        sourceOffsets.forEach(sourceOffset -> move(point, sourceOffset));
+    }
+
     List<SourceOffset> at(CommitPoint point) {
         return moves.values().stream()
                 .flatMap(history -> Stream.ofNullable(history.floorEntry(point)))

@@ -16,6 +16,8 @@ import java.util.UUID;
 public sealed interface Founding {
     Founding UNKNOWN = new Unknown();
 
+    Founding VISITOR = new Visitor();
+
     /** Whether two nodes may exchange messages. */
     boolean admits(Founding other);
 
@@ -26,6 +28,7 @@ public sealed interface Founding {
         List<String> words = List.of(text.split(" ", -1));
         return switch (words.getFirst()) {
             case "unknown" -> UNKNOWN;
+            case "visitor" -> VISITOR;
             case "proposed" -> new Proposed(words.getLast());
             case "known" -> new Known(new TreeSet<>(words.subList(1, words.size())));
             default -> throw new TransportException("Not a founding: " + words.getFirst());
@@ -36,7 +39,7 @@ public sealed interface Founding {
     record Unknown() implements Founding {
         @Override
         public boolean admits(Founding other) {
-            return other instanceof Unknown;
+            return other instanceof Unknown || other instanceof Visitor;
         }
 
         @Override
@@ -45,11 +48,24 @@ public sealed interface Founding {
         }
     }
 
+    /** That of a transport which only dials, to ask who its peers are. All nodes answer it, and it tells them nothing. */
+    record Visitor() implements Founding {
+        @Override
+        public boolean admits(Founding other) {
+            return true;
+        }
+
+        @Override
+        public String text() {
+            return "visitor";
+        }
+    }
+
     /** A first voter's, until it has heard enough others. */
     record Proposed(String token) implements Founding {
         @Override
         public boolean admits(Founding other) {
-            return false;
+            return other instanceof Visitor;
         }
 
         @Override
@@ -68,7 +84,8 @@ public sealed interface Founding {
         @Override
         public boolean admits(Founding other) {
 
-            return other instanceof Known known && !Collections.disjoint(tokens, known.tokens);
+            return other instanceof Visitor
+                    || (other instanceof Known known && !Collections.disjoint(tokens, known.tokens));
         }
 
         @Override

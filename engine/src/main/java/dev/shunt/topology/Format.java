@@ -10,9 +10,9 @@ import java.util.Optional;
  */
 public enum Format {
     /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
-    DISK(5),
+    DISK(6),
     /** Messages between nodes. */
-    WIRE(4),
+    WIRE(5),
     /** The JSON between the command line and a node. */
     COMMANDS(2),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
@@ -46,13 +46,16 @@ public enum Format {
         if (found == version || (this == BACKUP && found == version - 1)) {
             return Optional.empty();
         }
+        String way =
+                this == DISK && found < version - 1 ? " Back it up with that release, and restore with this one." : "";
         return Optional.of(
-                "%s is of %s release: it has %s format %d, where %d is needed. See Upgrades in docs/operations.md."
+                "%s is of %s release: it has %s format %d, where %d is needed.%s See Upgrades in docs/operations.md."
                         .formatted(
                                 what,
                                 found < version ? "an older" : "a newer",
                                 name().toLowerCase(Locale.ROOT),
                                 found,
-                                version));
+                                version,
+                                way));
     }
 }

@@ -5,7 +5,9 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.normalize.GraphNormalizer;
@@ -57,6 +59,34 @@ public final class Planner {
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
         return plan(live, live.sources(), desired, options, firstFreeNumber);
+    }
+
+    /**
+     * Plans all views of some sources anew, over their tables as those are stored.
+     *
+     * @param number that of the version which the plan leads to
+     */
+    public Plan planOver(
+            Map<String, Catalog.Writable> tables, List<SourceFile> sources, long number, int firstFreeNumber) {
+        List<Store> stores =
+                tables.values().stream().<Store>map(Catalog.Writable::store).toList();
+        var bare = new GraphVersion(
+                number - 1, sources, new Catalog(tables, Map.of()), new Dataflow(stores), List.of(), Map.of(), 0);
+        var options = new PlanOptions(false, false, false, Optional.empty());
+        Graph bound = PlanningLimit.bind(meter -> reader.read(sources, meter));
+        return withoutStoredClock(
+                new ClockedGraph(bound, sources, bare.catalog(), Instant.now()),
+                graph -> new Planning(
+                                bare,
+                                sources,
+                                graph,
+                                normalizer,
+                                _ -> List.of(),
+                                options,
+                                precautions,
+                                Set.of(),
+                                firstFreeNumber)
+                        .plan(sources));
     }
 
     /** For a version that is only a part of what {@code written} defines, and so has no sources of its own. */
@@ -134,7 +164,7 @@ public final class Planner {
             Plan plan = planning.apply(graph.graph());
             SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
             if (readers.isEmpty()) {
-                if (graph.restoreOrders() || graph.restoreChecks()) {
+                if (graph.restoreOrders()) {
                     continue;
                 }
                 return plan;

@@ -11,9 +11,9 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** A file of one line and its checksum, which is replaced whole. */
-record CheckedFile(Path path) {
+public record CheckedFile(Path path) {
     /** Empty if it is missing or damaged. */
-    Optional<String> read() throws IOException {
+    public Optional<String> read() throws IOException {
         if (!Files.exists(path)) {
             return Optional.empty();
         }
@@ -21,7 +21,7 @@ record CheckedFile(Path path) {
         return Optional.of(lines[0]).filter(line -> lines.length > 1 && lines[1].equals(checksum(line)));
     }
 
-    void write(String line) throws IOException {
+    public void write(String line) throws IOException {
         replace(path, line + "\n" + checksum(line));
     }
 
@@ -38,7 +38,7 @@ record CheckedFile(Path path) {
         flushFolder(file.toAbsolutePath().getParent());
     }
 
-    static void flushFolder(Path folder) throws IOException {
+    public static void flushFolder(Path folder) throws IOException {
         try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
             channel.force(true);
         }

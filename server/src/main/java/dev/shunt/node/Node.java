@@ -40,6 +40,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,15 +58,16 @@ public final class Node {
     private Node() {}
 
     /** Serves until the process is ended, and ends it once the node has been drained. */
-    public static void run(NodeSettings settings) throws IOException {
+    public static void run(NodeSettings settings, Importer importer) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(Node::halt);
         Urgency.PROMPT.adopt();
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.lock();
-        Founding founding = folder.claim(settings);
+        Optional<Importer.Start> imported = importer.prepare(settings);
+        Founding founding = imported.isPresent() ? imported.get().founding() : folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
-            start(settings, folder, founding).join();
+            start(settings, folder, founding, imported).join();
         } finally {
             Reference.reachabilityFence(lock);
         }
@@ -74,7 +76,8 @@ public final class Node {
     }
 
     /** The future completes when the node has been removed from the cluster. */
-    private static CompletableFuture<Void> start(NodeSettings settings, NodeFolder folder, Founding founding)
+    private static CompletableFuture<Void> start(
+            NodeSettings settings, NodeFolder folder, Founding founding, Optional<Importer.Start> imported)
             throws IOException {
         ClusterShape shape = settings.founding();
         MemoryBudget memory = MemoryBudget.ofThisProcess();
@@ -100,13 +103,7 @@ public final class Node {
                 .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);
-        var transport = new NettyTransport(
-                settings.self(),
-                settings.peers(),
-                settings.listenAddress(),
-                settings.clusterId(),
-                discovery,
-                settings.credentials());
+        NettyTransport transport = settings.transport(discovery);
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
 
@@ -142,7 +139,7 @@ public final class Node {
                 folder.log(),
                 transport,
                 settings.peers(),
-                shape.firstVoters(),
+                imported.map(Importer.Start::firstVoters).orElse(shape.firstVoters()),
                 coordinator.ledger(),
                 memory.logBytes());
         var sources = new Sources(
@@ -175,8 +172,14 @@ public final class Node {
                 folder,
                 new ThreadLoop("users"),
                 settings.allowVouch() || settings.allowFirstPassword());
+        imported.ifPresent(start -> {
+            coordinator.ledger().expectImport();
+            start.work().accept(transport, gateway);
+        });
         transport.start();
-        var _ = discovery.mayBeginLog().thenAccept(log::start);
+        imported.ifPresentOrElse(
+                start -> log.start(start.beginsLog()),
+                () -> discovery.mayBeginLog().thenAccept(log::start));
         users.start();
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =

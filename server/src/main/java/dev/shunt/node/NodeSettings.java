@@ -4,6 +4,8 @@ import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import dev.shunt.transport.FoundingSource;
+import dev.shunt.transport.NettyTransport;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +45,11 @@ public record NodeSettings(
     String clusterIdentity() {
         return "cluster %s with %d shards and %d founders"
                 .formatted(founding.name(), founding.shardCount(), founding.founders());
+    }
+
+    /** Not yet started. */
+    public NettyTransport transport(FoundingSource source) {
+        return new NettyTransport(self, peers, listenAddress, clusterId(), source, credentials);
     }
 
     UUID clusterId() {

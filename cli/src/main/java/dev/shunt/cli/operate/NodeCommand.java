@@ -7,6 +7,7 @@ import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import dev.shunt.upgrade.Conversion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,16 +125,18 @@ public final class NodeCommand implements Callable<Integer> {
         List<Peer> known = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
         var founding = new ClusterShape(
                 cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
-        Node.run(new NodeSettings(
-                folder,
-                new NodeId(id),
-                founding,
-                known,
-                listen,
-                credentials(),
-                firstStart,
-                allowFirstPassword,
-                allowVouch));
+        Node.run(
+                new NodeSettings(
+                        folder,
+                        new NodeId(id),
+                        founding,
+                        known,
+                        listen,
+                        credentials(),
+                        firstStart,
+                        allowFirstPassword,
+                        allowVouch),
+                new Conversion());
         return Exit.DONE;
     }
 

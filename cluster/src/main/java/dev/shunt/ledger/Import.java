@@ -1,0 +1,29 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.SourceOffset;
+import dev.shunt.transport.Endpoint;
+import java.util.List;
+
+/**
+ * A new cluster may begin with an import. {@link Step.BeginImport} gives it all but its rows, those come as ordinary writes,
+ * and {@link Step.EndImport} opens it. Until then it serves no client, and runs no migration or source. The importer notes
+ * how far it has come in source offsets, which also fence an earlier importer.
+ */
+public interface Import {
+    Endpoint<Void, Progress> PROGRESS = new Endpoint<>("import_progress", Void.class, Progress.class);
+
+    /** Logs one of the two steps, which is void if it has been taken before. */
+    Endpoint<Request, Verdict> STEP = new Endpoint<>("import_step", Request.class, Verdict.class);
+
+    enum Stage {
+        /** Also that of a cluster which has none. */
+        AWAITED,
+        RUNNING,
+        OVER
+    }
+
+    record Request(Step step) {}
+
+    /** @param isSaved whether a recorded checkpoint holds all that has been written */
+    record Progress(Stage stage, List<SourceOffset> offsets, boolean isSaved) {}
+}
