@@ -13,6 +13,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.RandomSizes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,8 +73,8 @@ class RandomDataflowTest {
         builder = new RandomDataflow(draw);
         int nodes = 1 + random.nextInt(3);
         try (RigStorage shards = newStorage.apply(1 + random.nextInt(5));
-                EngineRig opened =
-                        EngineRig.seeded(nodes, shards.open(), seed, 1L << (11 + 2 * Math.floorMod(seed, 6)))) {
+                EngineRig opened = EngineRig.seeded(nodes, shards.open(), seed, 1L << (11 + 2 * Math.floorMod(seed, 6)))
+                        .sized(RandomSizes.of(seed))) {
             storage = shards;
             rig = opened;
             live = builder.dataflow();

@@ -1,5 +1,6 @@
 package dev.shunt.engine;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
@@ -42,6 +43,7 @@ public final class Engine {
     private Dataflow compiled;
     private Program program;
     private final NodeLimit nodeLimit;
+    private final Sizes sizes;
     private EpochGuard latestGuard = new EpochGuard(WorkLimit.NONE, NodeLimit.NONE);
     private boolean continuesTransaction;
     private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
@@ -65,6 +67,7 @@ public final class Engine {
         this.states = new TreeMap<>(led);
         this.shardCount = leaders.size();
         this.nodeLimit = resources.limit();
+        this.sizes = resources.sizes();
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox);
         this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
@@ -121,7 +124,7 @@ public final class Engine {
             return CompletableFuture.completedFuture(null);
         }
         compiled = dataflow;
-        return tasks.submit(() -> program = Program.compile(dataflow))
+        return tasks.submit(() -> program = Program.compile(dataflow, sizes))
                 .thenCompose(next -> tasks.submitEach(states.keySet(), id -> {
                     shard(id).adopt(next);
                     return id;

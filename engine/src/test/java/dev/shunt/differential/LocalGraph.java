@@ -36,6 +36,7 @@ import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.RandomSizes;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.nio.file.Path;
@@ -67,7 +68,9 @@ final class LocalGraph implements AutoCloseable {
     LocalGraph(Dice dice, Oracle oracle, Schema first) throws SQLException {
         this.oracle = oracle;
         int nodes = dice.between(1, 3);
-        this.rig = EngineRig.inMemory(nodes, nodes + dice.between(0, 2), dice.between(0, 1 << 30));
+        int shards = nodes + dice.between(0, 2);
+        int seed = dice.between(0, 1 << 30);
+        this.rig = EngineRig.inMemory(nodes, shards, seed).sized(RandomSizes.of(seed));
         Plan plan = begin(first, false);
         rig.fill(running, 100);
         checkpoint();

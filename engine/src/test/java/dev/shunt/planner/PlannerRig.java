@@ -8,6 +8,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.batch.Sizes;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.Snapshot;
@@ -59,6 +60,10 @@ final class PlannerRig implements AutoCloseable {
         fill();
         swap(first);
         epoch(wholeTables(), 0);
+    }
+
+    void sized(Sizes sizes) {
+        engine.sized(sizes);
     }
 
     void failOverBetweenRanges() {

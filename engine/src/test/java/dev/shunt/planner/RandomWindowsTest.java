@@ -2,6 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.testing.Postgres;
+import dev.shunt.testing.RandomSizes;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -54,6 +55,7 @@ class RandomWindowsTest {
         try (Connection postgres = Postgres.shared().freshDatabase()) {
             Postgres.execute(postgres, TABLE);
             try (var rig = new PlannerRig(postgres, List.of(new SourceFile("t.sql", TABLE)))) {
+                rig.sized(RandomSizes.of(seed));
                 var writes = new RandomWrites(400);
                 rig.epoch(writes.next(rig.live().catalog(), 200), 0);
                 Plan plan = rig.begin(List.of(new SourceFile("t.sql", TABLE + views)), PlannerRig.USUAL);

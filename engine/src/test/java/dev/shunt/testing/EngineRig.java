@@ -1,5 +1,6 @@
 package dev.shunt.testing;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
@@ -58,6 +59,7 @@ public final class EngineRig implements AutoCloseable {
     private boolean failsOver;
     private int rangesSaved;
     private NodeLimit limit = NodeLimit.NONE;
+    private Sizes sizes = Sizes.STANDARD;
 
     private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
         this.nodes = nodes;
@@ -108,6 +110,7 @@ public final class EngineRig implements AutoCloseable {
                             buildBytes,
                             MemorySpillFile::new,
                             limit,
+                            sizes,
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
@@ -118,6 +121,13 @@ public final class EngineRig implements AutoCloseable {
     /** Starts again on the same states, which must not be in the middle of anything. */
     public EngineRig within(NodeLimit other) {
         limit = other;
+        start(states);
+        return this;
+    }
+
+    /** Likewise. */
+    public EngineRig sized(Sizes other) {
+        sizes = other;
         start(states);
         return this;
     }

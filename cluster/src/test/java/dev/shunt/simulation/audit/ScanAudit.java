@@ -1,5 +1,6 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.Program;
@@ -108,7 +109,7 @@ public final class ScanAudit implements Observer {
                     .flatMap(transition -> transition.fills().stream())
                     .collect(Collectors.toSet());
             runningBackfills = transitions.stream()
-                    .flatMap(transition -> Program.compile(transition).backfills().stream())
+                    .flatMap(transition -> Program.compile(transition, Sizes.STANDARD).backfills().stream())
                     .toList();
         }
         generation = state.generation().number();

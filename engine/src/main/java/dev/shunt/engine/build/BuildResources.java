@@ -1,5 +1,6 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.topology.NodeId;
 import java.util.concurrent.Executor;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
  *
  * @param threads how many tasks the executor runs at once
  * @param limit which holds for its epochs too
+ * @param sizes and so do these
  * @param outbox carries messages to another node's {@link BulkBuilder#receive}, apart from those that epochs wait for
  */
 public record BuildResources(
@@ -19,6 +21,7 @@ public record BuildResources(
         long heapBytes,
         Supplier<SpillFile> spillFiles,
         NodeLimit limit,
+        Sizes sizes,
         BiConsumer<NodeId, byte[]> outbox) {
     /** Larger sorts only miss the processor's cache more. */
     private static final long MOST_TASK_BYTES = 96 << 20;
@@ -27,15 +30,19 @@ public record BuildResources(
 
     /** For a node whose generation, which knows how to send, has yet to start. */
     public BuildResources(Executor executor, int threads, long heapBytes, Supplier<SpillFile> spillFiles) {
-        this(executor, threads, heapBytes, spillFiles, NodeLimit.NONE, null);
+        this(executor, threads, heapBytes, spillFiles, NodeLimit.NONE, Sizes.STANDARD, null);
     }
 
     public BuildResources within(NodeLimit other) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, other, outbox);
+        return new BuildResources(executor, threads, heapBytes, spillFiles, other, sizes, outbox);
+    }
+
+    public BuildResources sized(Sizes other) {
+        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, other, outbox);
     }
 
     public BuildResources sendingBy(BiConsumer<NodeId, byte[]> sender) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, sender);
+        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, sizes, sender);
     }
 
     /** For the packed rows that wait to be sorted or stored. */

@@ -1,22 +1,17 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.dataflow.Flow;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.engine.scan.BatchFilter;
 import dev.shunt.engine.scan.SourceReader;
-import dev.shunt.engine.scan.SourceScan;
-import dev.shunt.engine.segment.WeightedRows;
-import dev.shunt.expression.Expression;
+import dev.shunt.engine.store.BatchInput;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.vector.VectorCompiler;
-import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.operator.FlowOperator;
 import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -29,20 +24,15 @@ final class ScanPlan {
     /** Where one input's rows go: into one segment of one backfill. */
     record Target(RunningBackfill backfill, int segment) {}
 
-    record Output(Target target, BiFunction<Batch, long[], WeightedRows> conversion) {}
-
-    /** What one input makes of the source's rows. */
-    record CompiledFlow(RunningBackfill owner, BatchFilter filter, VectorEvaluator copies, List<Output> outputs) {
-        /** One for each output, or none if no row passes. */
-        List<WeightedRows> evaluate(Batch rows) {
-            Batch passed = filter.apply(rows);
-            if (passed.size() == 0) {
-                return List.of();
-            }
-            long[] weights = weights(passed, copies);
-            return outputs.stream()
-                    .map(output -> output.conversion.apply(passed, weights))
-                    .toList();
+    /** What one input makes of the source's rows: each conversion's result goes to the target of the same index. */
+    record CompiledFlow(
+            RunningBackfill owner,
+            FlowOperator flow,
+            List<BiFunction<Batch, long[], WeightedBatch>> conversions,
+            List<Target> targets) {
+        /** One for each target, or none if no row passes. */
+        List<WeightedBatch> evaluate(Batch rows) {
+            return flow.apply(rows, conversions);
         }
     }
 
@@ -82,36 +72,24 @@ final class ScanPlan {
         this.source = source;
         price = flows.size();
         reader = SourceReader.of(source, needed, stores);
-        targets = flows.stream()
-                .flatMap(flow -> flow.outputs.stream())
-                .map(Output::target)
-                .distinct()
-                .toList();
+        targets =
+                flows.stream().flatMap(flow -> flow.targets.stream()).distinct().toList();
         backfills = targets.stream().map(Target::backfill).distinct().toList();
     }
 
     /** A store may have two equal inputs, whose rows then count twice. Each comes here by itself. */
     private static CompiledFlow compile(RunningBackfill running, StoreInput input, VectorCompiler compiler) {
-        List<Output> outputs = running.backfill.inputs().stream()
+        List<BatchInput> parts = running.backfill.inputs().stream()
                 .filter(part -> part.input().equals(input))
                 .distinct()
-                .map(part -> new Output(
-                        new Target(running, running.backfill.shapes().indexOf(part.shape())), part.compile(compiler)))
                 .toList();
-        Flow flow = input.flow();
-        VectorEvaluator copies = flow.copies().equals(Expression.ONE) ? null : compiler.compile(flow.copies());
-        return new CompiledFlow(running, BatchFilter.of(flow.filter(), compiler), copies, outputs);
-    }
-
-    private static long[] weights(Batch rows, VectorEvaluator copies) {
-        long[] own = SourceScan.weights(rows);
-        if (copies == null) {
-            return own;
-        }
-        Vector factors = copies.evaluate(rows);
-        var weights = new long[rows.size()];
-        Arrays.setAll(
-                weights, row -> factors.get(row) instanceof Long factor ? Math.multiplyExact(own[row], factor) : 0);
-        return weights;
+        return new CompiledFlow(
+                running,
+                new FlowOperator(input.flow(), compiler),
+                parts.stream().map(part -> part.compile(compiler)).toList(),
+                parts.stream()
+                        .map(part ->
+                                new Target(running, running.backfill.shapes().indexOf(part.shape())))
+                        .toList());
     }
 }

@@ -1,13 +1,13 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.scan.SourceScan;
-import dev.shunt.engine.segment.WeightedRows;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Vector;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +27,12 @@ final class ScanTask implements BuildTask {
     private final BackgroundGuard guard;
     private final StateReader state;
     private final ScanPoint start;
+    private final Sizes sizes;
     private SourceScan scan;
     /** Where it could pause. Null between such places. */
     private volatile ScanPoint point;
 
-    private int rowsAtOnce = Vector.MOST_ROWS;
+    private int rowsAtOnce;
 
     /** The backfill whose expressions are running, unless they are those of the source. */
     private RunningBackfill evaluating;
@@ -47,11 +48,13 @@ final class ScanTask implements BuildTask {
         this.builder = builder;
         this.plan = plan;
         this.snapshot = snapshot;
+        sizes = builder.resources.sizes();
+        rowsAtOnce = sizes.batchRows();
         guard = new BackgroundGuard(
                 builder.resources.limit(), () -> plan.backfills.stream().allMatch(RunningBackfill::hasEnded));
         long bufferBytes = builder.resources.taskBytes() / plan.targets.size();
-        plan.targets.forEach(
-                target -> writers.put(target, new ShuffleWriter(target, builder.shardCount(), bufferBytes)));
+        plan.targets.forEach(target ->
+                writers.put(target, new ShuffleWriter(target, builder.shardCount(), sizes.bufferRows(), bufferBytes)));
     }
 
     @Override
@@ -100,7 +103,7 @@ final class ScanTask implements BuildTask {
             if (!builder.mayScan(migration(), snapshot.shard())) {
                 return true;
             }
-            scan.limit(builder.rowsAllowed(migration(), snapshot.shard()) / plan.price);
+            scan.limit(Math.min(sizes.batchRows(), builder.rowsAllowed(migration(), snapshot.shard()) / plan.price));
             guard.releaseResults();
             boolean more = scan.advance(this::take);
             charge();
@@ -140,7 +143,7 @@ final class ScanTask implements BuildTask {
             if (served < flows.size()) {
                 rowsAtOnce = Math.ceilDiv(wanted.length, 4);
                 take(rows.apart(wanted), flows.subList(served, flows.size()));
-            } else if (rowsAtOnce < Vector.MOST_ROWS) {
+            } else if (rowsAtOnce < sizes.batchRows()) {
                 rowsAtOnce++;
             }
         }
@@ -155,10 +158,10 @@ final class ScanTask implements BuildTask {
                     .limit()
                     .trail()
                     .mark(List.of(evaluating.backfill.target().store().id()), true);
-            List<WeightedRows> made = flow.evaluate(rows);
+            List<WeightedBatch> made = flow.evaluate(rows);
             Supervision.nextRow();
             for (int output = 0; output < made.size(); output++) {
-                writers.get(flow.outputs().get(output).target()).add(made.get(output));
+                writers.get(flow.targets().get(output)).add(made.get(output));
             }
             served.incrementAndGet();
         });

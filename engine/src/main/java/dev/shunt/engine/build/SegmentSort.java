@@ -1,16 +1,17 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.engine.segment.SegmentIndex;
-import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.segment.SegmentWriter;
-import dev.shunt.engine.segment.WeightedRows;
+import dev.shunt.operator.PartShape;
 import dev.shunt.value.vector.PackedColumns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * An external sort of all that one shard was sent for one segment. Rows that fit one task are sorted at once. More are sorted
@@ -23,19 +24,23 @@ final class SegmentSort {
 
     private final BulkBuilder builder;
     private final RunningBackfill owner;
-    private final SegmentShape shape;
+    private final PartShape shape;
     private final Chunks chunks;
     private final BuiltSegment result;
     private final List<Received> received = new ArrayList<>();
     private final List<SortedRun> runs = new ArrayList<>();
     private int runsWanted;
 
-    SegmentSort(BulkBuilder builder, RunningBackfill owner, SegmentShape shape, Chunks chunks) {
+    SegmentSort(BulkBuilder builder, RunningBackfill owner, PartShape shape, Chunks chunks) {
         this.builder = builder;
         this.owner = owner;
         this.shape = shape;
         this.chunks = chunks;
         this.result = new BuiltSegment(chunks);
+    }
+
+    private SegmentWriter newWriter(Consumer<byte[]> blocks) {
+        return new SegmentWriter(shape.rows().order(), builder.resources.sizes().blockRows(), blocks);
     }
 
     BuiltSegment result() {
@@ -52,14 +57,14 @@ final class SegmentSort {
 
     /** A long for each value, a few for sorting, and the dictionaries' objects. */
     private long unpackedBytes(long rows, long packedBytes) {
-        return rows * Long.BYTES * (shape.width() + 3) + 2 * packedBytes;
+        return rows * Long.BYTES * (shape.rows().width() + 3) + 2 * packedBytes;
     }
 
     /** Once every chunk has come. */
     void start() {
         List<List<Chunks.Chunk>> batches = divide();
         if (batches.isEmpty()) {
-            result.finish(new SegmentWriter(shape.order(), result::add).finish());
+            result.finish(newWriter(result::add).finish());
         }
         batches.forEach(batch -> builder.scheduler.add(task(() -> {
             sort(batch);
@@ -86,18 +91,20 @@ final class SegmentSort {
     }
 
     private void sort(List<Chunks.Chunk> batch) {
-        WeightedRows sorted = shape.consolidate(shape.concatenate(batch.stream()
-                .map(chunk -> new PackedColumns(chunks.take(chunk)))
-                .map(packed -> WeightedRows.unpack(packed, 0, packed.rows()))
-                .toList()));
+        WeightedBatch sorted = shape.rows()
+                .consolidate(shape.rows()
+                        .concatenate(batch.stream()
+                                .map(chunk -> new PackedColumns(chunks.take(chunk)))
+                                .map(packed -> WeightedBatch.unpack(packed, 0, packed.rows()))
+                                .toList()));
         if (runsWanted == 1) {
-            var writer = new SegmentWriter(shape.order(), result::add);
+            var writer = newWriter(result::add);
             write(sorted, writer);
             result.finish(owner.counted(writer.finish()));
             return;
         }
         var blocks = new ArrayList<Chunks.Chunk>();
-        var writer = new SegmentWriter(shape.order(), block -> blocks.add(chunks.put(block)));
+        var writer = newWriter(block -> blocks.add(chunks.put(block)));
         writer.add(sorted);
         if (addRun(new SortedRun(owner.counted(writer.finish()), blocks))) {
             builder.scheduler.add(task(new Merge()::step));
@@ -109,7 +116,7 @@ final class SegmentSort {
         return runs.size() == runsWanted;
     }
 
-    private void write(WeightedRows rows, SegmentWriter writer) {
+    private void write(WeightedBatch rows, SegmentWriter writer) {
         if (rows.hasNegativeWeight()) {
             result.noteRetractions();
         }
@@ -137,7 +144,7 @@ final class SegmentSort {
     private final class Merge {
         private static final long MOST_RANGE_BYTES = 8 << 20;
 
-        private final SegmentWriter writer = new SegmentWriter(shape.order(), result::add);
+        private final SegmentWriter writer = newWriter(result::add);
         private final List<SegmentCursor> cursors = new ArrayList<>();
         private final List<byte[]> fences = new ArrayList<>();
         private final int blocksInRange;
@@ -146,7 +153,10 @@ final class SegmentSort {
         Merge() {
             long bytes = 0;
             for (SortedRun run : runs) {
-                var cursor = new SegmentCursor(run.index, block -> chunks.take(run.blocks.get(block)), shape.order());
+                var cursor = new SegmentCursor(
+                        run.index,
+                        block -> chunks.take(run.blocks.get(block)),
+                        shape.rows().order());
                 cursor.seek(Keys.EMPTY);
                 cursors.add(cursor);
                 fences.addAll(Arrays.asList(run.index.fences()));
@@ -163,10 +173,10 @@ final class SegmentSort {
                 return false;
             }
             next = Math.min(fences.size(), next + blocksInRange);
-            var pieces = new ArrayList<WeightedRows>();
+            var pieces = new ArrayList<WeightedBatch>();
             cursors.forEach(cursor -> cursor.takeThrough(fences.get(next - 1), pieces::add));
             if (!pieces.isEmpty()) {
-                write(shape.consolidate(shape.concatenate(pieces)), writer);
+                write(shape.rows().consolidate(shape.rows().concatenate(pieces)), writer);
             }
             return true;
         }

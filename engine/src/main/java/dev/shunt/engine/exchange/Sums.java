@@ -2,9 +2,9 @@ package dev.shunt.engine.exchange;
 
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.segment.SegmentCursor;
-import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.PartialAggregate;
+import dev.shunt.operator.PartShape;
 import dev.shunt.value.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class Sums {
     }
 
     /** Adds the row of a built segment on which a cursor stands. */
-    public void add(SegmentShape shape, SegmentCursor row) {
+    public void add(PartShape shape, SegmentCursor row) {
         operator.addRow(shape, row, sums);
     }
 

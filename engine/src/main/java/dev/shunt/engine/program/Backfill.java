@@ -2,8 +2,8 @@ package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.BatchInput;
+import dev.shunt.operator.PartShape;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -25,7 +25,7 @@ public record Backfill(
         StoreNode.Derived target,
         int inlet,
         List<BatchInput> inputs,
-        List<SegmentShape> shapes,
+        List<PartShape> shapes,
         boolean asChanges,
         Set<BackfillId> awaited,
         Set<StoreId> reaches) {

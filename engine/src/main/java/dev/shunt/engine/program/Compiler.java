@@ -1,5 +1,6 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -9,7 +10,6 @@ import dev.shunt.engine.join.Join;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.SourceNode.InputNode;
 import dev.shunt.engine.row.Projection;
-import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.BatchInput;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Operator;
@@ -17,6 +17,7 @@ import dev.shunt.engine.store.TableOperator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.SharedCalls;
+import dev.shunt.operator.PartShape;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -27,10 +28,12 @@ import java.util.SequencedMap;
 /** Goes through the stores once to learn the levels and what is read of each, and then builds the program. */
 final class Compiler {
     private final Dataflow dataflow;
+    private final Sizes sizes;
     private final Map<StoreId, StoreUse> stores = new LinkedHashMap<>();
     private final Map<Source, SourceUse> sources = new LinkedHashMap<>();
 
-    Compiler(Dataflow dataflow) {
+    Compiler(Dataflow dataflow, Sizes sizes) {
+        this.sizes = sizes;
         this.dataflow = dataflow;
     }
 
@@ -42,11 +45,11 @@ final class Compiler {
         for (int level = 0; level <= lastLevel; level++) {
             levels.add(new Program.Level(new ArrayList<>(), new ArrayList<>()));
         }
-        List<StoreNode> nodes = stores.values().stream().map(Compiler::build).toList();
+        List<StoreNode> nodes = stores.values().stream().map(this::build).toList();
         nodes.forEach(node -> levels.get(node.level()).stores().add(node));
         SequencedMap<StoreId, Backfill> backfills = backfills(nodes);
         sources.forEach((source, use) -> levels.get(use.level).sources().add(build(source, use, nodes, backfills)));
-        return new Program(nodes, levels, List.copyOf(backfills.values()));
+        return new Program(nodes, levels, List.copyOf(backfills.values()), sizes);
     }
 
     private SequencedMap<StoreId, Backfill> backfills(List<StoreNode> nodes) {
@@ -56,7 +59,7 @@ final class Compiler {
             order.idOf(node.store().id()).ifPresent(id -> {
                 var target = (StoreNode.Derived) node;
                 List<BatchInput> inputs = target.operator().batchInputs(BackfillOrder.owed(target.store()));
-                List<SegmentShape> shapes =
+                List<PartShape> shapes =
                         inputs.stream().map(BatchInput::shape).distinct().toList();
                 int inlet = nodes.size() + backfills.size();
                 backfills.put(
@@ -133,10 +136,11 @@ final class Compiler {
         return use;
     }
 
-    private static StoreNode build(StoreUse use) {
+    private StoreNode build(StoreUse use) {
         return switch (use.store) {
             case Store.Table table ->
-                new StoreNode.Table(table, use.index, use.readerLevels, new TableOperator(table, use.needed));
+                new StoreNode.Table(
+                        table, use.index, use.readerLevels, new TableOperator(table, use.needed, sizes.blockRows()));
             case Store.Derived derived ->
                 new StoreNode.Derived(
                         derived, use.index, use.level, use.readerLevels, Operator.of(derived, use.needed));

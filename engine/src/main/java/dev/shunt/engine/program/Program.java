@@ -1,5 +1,6 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.join.Join;
@@ -12,7 +13,7 @@ import java.util.List;
  *
  * @param stores in the dataflow's order, which gives each its {@link StoreNode#index}
  * */
-public record Program(List<StoreNode> stores, List<Level> levels, List<Backfill> backfills) {
+public record Program(List<StoreNode> stores, List<Level> levels, List<Backfill> backfills, Sizes sizes) {
     /** Each store has an inlet, and so has each backfill. */
     public int inletCount() {
         return stores.size() + backfills.size();
@@ -29,8 +30,8 @@ public record Program(List<StoreNode> stores, List<Level> levels, List<Backfill>
         }
     }
 
-    public static Program compile(Dataflow dataflow) {
-        return new Compiler(dataflow).compile();
+    public static Program compile(Dataflow dataflow, Sizes sizes) {
+        return new Compiler(dataflow, sizes).compile();
     }
 
     /** The stores that are fed from a column of this one, directly or through a join. */

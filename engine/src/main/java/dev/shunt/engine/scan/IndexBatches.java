@@ -1,5 +1,6 @@
 package dev.shunt.engine.scan;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.segment.SegmentCursor;
@@ -39,7 +40,8 @@ final class IndexBatches extends StoreScan {
                 ? Vectors.ascending(block.rows())
                 : IntStream.range(segment.row(), block.rows()).toArray();
         var batch = new Batch(
-                (column, wanted, count) -> block.select(column == WEIGHT ? block.width() - 1 : column, wanted, count),
+                (column, wanted, count) ->
+                        block.select(column == WeightedBatch.WEIGHT ? block.width() - 1 : column, wanted, count),
                 rows,
                 block.rows() - segment.row());
         byte[] nextChange = changes.position();

@@ -1,6 +1,7 @@
 package dev.shunt.engine.scan;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -47,7 +48,7 @@ record JoinPass(JoinKind kind, boolean exchanged, JoinSide outer, JoinSide inner
     Batch join(KeyedBatch outerRows, int[] outerIndexes, KeyedBatch innerRows, int[] innerIndexes, long[] weights) {
         int leftWidth = (exchanged ? inner : outer).columns().size();
         return Batch.of(weights.length, column -> {
-            if (column == SourceScan.WEIGHT) {
+            if (column == WeightedBatch.WEIGHT) {
                 return new Vector.Longs(LongForm.INTEGER, weights, null);
             }
             int own = column < leftWidth ? column : column - leftWidth;

@@ -7,6 +7,7 @@ import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.operator.BatchFilter;
 import dev.shunt.value.vector.Batch;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.shunt.engine.scan;
 
-import dev.shunt.storage.run.Cursor;
+import dev.shunt.batch.Positions;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
@@ -36,13 +37,13 @@ final class KeyedBatch {
         this.floor = floor;
         size = rows.size();
         starts = new long[size];
-        weights = size == 0 ? starts : SourceScan.weights(rows);
+        weights = size == 0 ? starts : WeightedBatch.weightsOf(rows);
         Vector[] columns =
                 size == 0 ? null : side.keyColumns().stream().map(rows::column).toArray(Vector[]::new);
         var key = new ByteWriter();
         for (int row = 0; row < size; row++) {
             write(columns, row, key);
-            starts[row] = Cursor.leadingBytes(key.array(), 0, key.size());
+            starts[row] = Positions.leadingBytes(key.array(), 0, key.size());
             if (key.size() > Long.BYTES) {
                 longKeys = longKeys == null ? new byte[size][] : longKeys;
                 longKeys[row] = key.toByteArray();

@@ -1,13 +1,11 @@
 package dev.shunt.engine.scan;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Vector;
 import java.util.function.Consumer;
 
-/** One shard's rows of a source, in no order. Each batch has its rows' weights in the column {@link #WEIGHT}. */
+/** One shard's rows of a source, in no order. Each batch has its rows' weights in the column {@link WeightedBatch#WEIGHT}. */
 public interface SourceScan extends AutoCloseable {
-    int WEIGHT = -1;
-
     /** Does a bounded piece of the scan, and returns false once there is none left. */
     boolean advance(Consumer<Batch> output);
 
@@ -25,8 +23,4 @@ public interface SourceScan extends AutoCloseable {
 
     @Override
     void close();
-
-    static long[] weights(Batch rows) {
-        return ((Vector.Longs) rows.column(WEIGHT)).values();
-    }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.engine.scan;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.store.MultisetLayout;
@@ -75,7 +76,7 @@ abstract class StoreScan implements SourceScan {
 
     static Batch batchOf(List<Object[]> rows, Vector weights) {
         return Batch.of(rows.size(), column -> {
-            if (column == WEIGHT) {
+            if (column == WeightedBatch.WEIGHT) {
                 return weights;
             }
             var values = new Object[rows.size()];

@@ -1,5 +1,6 @@
 package dev.shunt.engine.scan;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.engine.store.TableLayout;
 import dev.shunt.engine.table.MergedBlock;
@@ -43,7 +44,8 @@ final class TableBatches extends StoreScan {
         loose = block.looseRows(from, place);
         Batch.Source slots = table.packedColumns(block);
         int[] packed = block.packedRows(from, place);
-        Batch.Source columns = (column, rows, count) -> column == WEIGHT ? ONES : slots.read(column, rows, count);
+        Batch.Source columns =
+                (column, rows, count) -> column == WeightedBatch.WEIGHT ? ONES : slots.read(column, rows, count);
         return give(new Batch(columns, packed, packed.length), block.key(from), block.heapBytes());
     }
 

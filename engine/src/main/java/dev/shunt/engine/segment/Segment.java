@@ -1,5 +1,6 @@
 package dev.shunt.engine.segment;
 
+import dev.shunt.batch.RowOrder;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
@@ -11,7 +12,7 @@ import java.util.List;
  *
  * @param space its own. Of two segments of one store, the later has the greater
  * @param width the number of columns, without the weights
- * @param accumulators as in its {@link SegmentShape}
+ * @param accumulators as in its {@link dev.shunt.operator.PartShape}
  */
 public record Segment(int space, int width, List<Integer> accumulators) {
     /** For a reader that goes through most of the blocks once, and should not push others out of the cache. */

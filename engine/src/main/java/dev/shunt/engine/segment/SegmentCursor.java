@@ -1,5 +1,7 @@
 package dev.shunt.engine.segment;
 
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.PackedColumns;
@@ -147,16 +149,16 @@ public final class SegmentCursor {
     }
 
     /** Moves past the rows whose positions are at most {@code last}, and gives them in pieces. */
-    public void takeThrough(byte[] last, Consumer<WeightedRows> pieces) {
+    public void takeThrough(byte[] last, Consumer<WeightedBatch> pieces) {
         while (block != null && Arrays.compareUnsigned(fence(), last) <= 0) {
-            pieces.accept(WeightedRows.unpack(block, row, block.rows()));
+            pieces.accept(WeightedBatch.unpack(block, row, block.rows()));
             nextBlock();
         }
         if (block != null) {
             int end = ceiling(last);
             end += order.compare(block, end, last, scratch) == 0 ? 1 : 0;
             if (end > row) {
-                pieces.accept(WeightedRows.unpack(block, row, end));
+                pieces.accept(WeightedBatch.unpack(block, row, end));
                 row = end;
             }
         }

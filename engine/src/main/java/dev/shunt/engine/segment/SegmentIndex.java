@@ -1,6 +1,6 @@
 package dev.shunt.engine.segment;
 
-import dev.shunt.storage.run.Cursor;
+import dev.shunt.batch.Positions;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ public record SegmentIndex(byte[][] fences, long[] fenceStarts, long[] bytesBefo
     }
 
     private static long startOf(byte[] position) {
-        return Cursor.leadingBytes(position, 0, position.length);
+        return Positions.leadingBytes(position, 0, position.length);
     }
 
     public byte[] encode() {

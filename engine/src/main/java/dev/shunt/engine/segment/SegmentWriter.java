@@ -1,7 +1,8 @@
 package dev.shunt.engine.segment;
 
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,22 +17,24 @@ public final class SegmentWriter {
     private static final int PACKING = 3;
 
     private final RowOrder order;
+    private final int blockRows;
     private final Consumer<byte[]> blocks;
     private final List<byte[]> fences = new ArrayList<>();
     private final LongArrayList bytesBefore = LongArrayList.of(0);
     private final ByteWriter position = new ByteWriter();
     private long rowCount;
 
-    public SegmentWriter(RowOrder order, Consumer<byte[]> blocks) {
+    public SegmentWriter(RowOrder order, int blockRows, Consumer<byte[]> blocks) {
+        this.blockRows = blockRows;
         this.order = order;
         this.blocks = blocks;
     }
 
-    public void add(WeightedRows rows) {
+    public void add(WeightedBatch rows) {
         if (rows.size() == 0) {
             return;
         }
-        int most = Math.clamp((long) BLOCK_BYTES * PACKING * rows.size() / rows.heapBytes(), 1, Vector.MOST_ROWS);
+        int most = Math.clamp((long) BLOCK_BYTES * PACKING * rows.size() / rows.heapBytes(), 1, blockRows);
         int each = Math.ceilDiv(rows.size(), Math.ceilDiv(rows.size(), most));
         for (int from = 0; from < rows.size(); from += each) {
             int until = Math.min(rows.size(), from + each);

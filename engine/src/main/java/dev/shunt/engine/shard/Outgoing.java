@@ -40,6 +40,7 @@ final class Outgoing {
 
     private final ShardId own;
     private final int shardCount;
+    private final int mostPartials;
 
     /** The partial aggregates for this very shard, by their store's index. Most stores are spread as their sources are. */
     private final Int2ObjectMap<List<PartialAggregate>> kept = new Int2ObjectOpenHashMap<>();
@@ -54,6 +55,7 @@ final class Outgoing {
         this.shardCount = shardCount;
         this.packersByLevel = new Packer[program.levels().size()];
         this.program = program;
+        this.mostPartials = Math.min(MOST_PARTIALS, program.sizes().bufferRows());
         this.partialsByInlet = new ArrayList<>(Collections.nCopies(program.inletCount(), null));
     }
 
@@ -81,9 +83,9 @@ final class Outgoing {
                     EpochGuard.countEntries(0, keyBytes);
                     keyBytes = 0;
                 }
-                if (partials.values().size() >= MOST_PARTIALS) {
+                if (partials.values().size() >= mostPartials) {
                     pack(input.target(), input.inlet());
-                    partials = new KeyMap<>(MOST_PARTIALS);
+                    partials = new KeyMap<>(mostPartials);
                     partialsByInlet.set(input.inlet(), partials);
                 }
             }

@@ -14,8 +14,8 @@ import dev.shunt.engine.segment.Segment;
 import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.engine.segment.SegmentIndex;
-import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.BatchInput;
+import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
@@ -242,8 +242,8 @@ final class ShardBackfill {
     }
 
     private Segment segment(int shape, int space) {
-        SegmentShape its = backfill.shapes().get(shape);
-        return new Segment(space, its.width(), its.accumulators());
+        PartShape its = backfill.shapes().get(shape);
+        return new Segment(space, its.rows().width(), its.accumulators());
     }
 
     /**
@@ -284,8 +284,9 @@ final class ShardBackfill {
     }
 
     private long apply(Unapplied part, long mostRows, Sums sums) {
-        SegmentShape shape = backfill.shapes().get(part.shape);
-        SegmentCursor cursor = segment(part.shape, part.space).sweep(state, shape.order());
+        PartShape shape = backfill.shapes().get(part.shape);
+        SegmentCursor cursor =
+                segment(part.shape, part.space).sweep(state, shape.rows().order());
         long rows = 0;
         for (cursor.seek(part.next); cursor.hasRow() && rows < mostRows; cursor.next(), rows++) {
             sums.add(shape, cursor);

@@ -241,7 +241,8 @@ public final class ShardEpoch {
                 List<Change> right = changesOf(joined.right());
                 if (!(left.isEmpty() && right.isEmpty())) {
                     guard.expectEntries(left.size() + right.size());
-                    Batcher batcher = new Batcher(give.andThen(batch -> rowsChanged += batch.size()));
+                    Batcher batcher = new Batcher(
+                            program.sizes().batchRows(), give.andThen(batch -> rowsChanged += batch.size()));
                     joined.join().derive(shard.state, left, right, batcher);
                     batcher.flush();
                 }

@@ -1,9 +1,9 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.engine.segment.SegmentShape;
-import dev.shunt.engine.segment.WeightedRows;
 import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.operator.PartShape;
 import dev.shunt.value.vector.Batch;
 import java.util.function.BiFunction;
 
@@ -12,8 +12,8 @@ public interface BatchInput {
     StoreInput input();
 
     /** Inputs that have equal shapes go into one segment. */
-    SegmentShape shape();
+    PartShape shape();
 
     /** The function takes rows that have passed the input's filter, and their weights, none of which is zero. */
-    BiFunction<Batch, long[], WeightedRows> compile(VectorCompiler compiler);
+    BiFunction<Batch, long[], WeightedBatch> compile(VectorCompiler compiler);
 }

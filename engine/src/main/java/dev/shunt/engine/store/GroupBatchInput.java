@@ -1,13 +1,15 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Totals;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.engine.segment.RowOrder;
-import dev.shunt.engine.segment.SegmentShape;
-import dev.shunt.engine.segment.Totals;
-import dev.shunt.engine.segment.WeightedRows;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.operator.PartShape;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /** For groups: either all the totals that an input feeds, or one MINIMUM or MAXIMUM. */
-record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) implements BatchInput {
+record GroupBatchInput(StoreInput input, PartShape shape, int keyWidth) implements BatchInput {
     private static final long[] ONES = ((Vector.Longs) Vector.repeating(1L)).values();
 
     static List<BatchInput> of(Store.Groups groups, GroupLayout layout, List<StoreInput> inputs) {
@@ -28,8 +30,13 @@ record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) imple
                 .distinct()
                 .sorted()
                 .toList();
-        var ofTotals = new SegmentShape(
-                RowOrder.byKey(keyWidth), keyWidth + totals.size(), groups.partitionWidth(), totals.size(), totals);
+        var ofTotals = new PartShape(
+                new BatchShape(
+                        RowOrder.byKey(keyWidth),
+                        keyWidth + totals.size(),
+                        groups.partitionWidth(),
+                        new Combine.AddTotals(totals.size())),
+                totals);
         var all = new ArrayList<BatchInput>();
         for (StoreInput input : inputs) {
             if (!Collections.disjoint(input.accumulators(), totals)) {
@@ -38,7 +45,9 @@ record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) imple
             for (int id : input.accumulators()) {
                 if (!totals.contains(id)) {
                     RowOrder order = layout.segmentOrder(layout.positionOf(id));
-                    var shape = new SegmentShape(order, keyWidth + 1, groups.partitionWidth(), 0, List.of(id));
+                    var shape = new PartShape(
+                            new BatchShape(order, keyWidth + 1, groups.partitionWidth(), new Combine.AddWeights()),
+                            List.of(id));
                     all.add(new GroupBatchInput(input, shape, keyWidth));
                 }
             }
@@ -47,7 +56,7 @@ record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) imple
     }
 
     @Override
-    public BiFunction<Batch, long[], WeightedRows> compile(VectorCompiler compiler) {
+    public BiFunction<Batch, long[], WeightedBatch> compile(VectorCompiler compiler) {
         List<VectorEvaluator> columns =
                 input.flow().columns().stream().map(compiler::compile).toList();
         List<VectorEvaluator> amounts = shape.accumulators().stream()
@@ -58,14 +67,14 @@ record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) imple
     }
 
     /** A row that a FILTER turns away adds nothing, and its key is never read. */
-    private WeightedRows convert(
+    private WeightedBatch convert(
             Batch rows, long[] weights, List<VectorEvaluator> columns, List<VectorEvaluator> amounts) {
         var values = new Vector[amounts.size()];
         var adds = new boolean[rows.size()];
         for (int column = 0; column < values.length; column++) {
             if (amounts.get(column) == null) {
                 values[column] = Totals.ZEROS;
-            } else if (shape.totals() > 0) {
+            } else if (shape.rows().totals() > 0) {
                 values[column] = Totals.weighted(amounts.get(column).evaluate(rows), weights, rows.size());
                 Totals.flagNonZero(values[column], adds);
             } else {
@@ -81,13 +90,13 @@ record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) imple
             adding[count] = row;
             count += adds[row] ? 1 : 0;
         }
-        var all = new WeightedRows(values, shape.totals() > 0 ? ONES : weights, adds.length);
-        WeightedRows kept = count == adds.length ? all : all.select(adding, count);
+        var all = new WeightedBatch(values, shape.rows().totals() > 0 ? ONES : weights, adds.length);
+        WeightedBatch kept = count == adds.length ? all : all.select(adding, count);
         Batch keyed = rows.select(adding, count);
-        var vectors = new Vector[shape.width()];
+        var vectors = new Vector[shape.rows().width()];
         Arrays.setAll(
                 vectors,
                 column -> column < keyWidth ? columns.get(column).evaluate(keyed) : kept.columns()[column - keyWidth]);
-        return new WeightedRows(vectors, kept.weights(), count);
+        return new WeightedBatch(vectors, kept.weights(), count);
     }
 }

@@ -1,10 +1,10 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.batch.RowOrder;
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.segment.RowOrder;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;

@@ -8,7 +8,7 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.segment.SegmentCursor;
-import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
@@ -55,7 +55,7 @@ final class GroupOperator implements Operator {
     }
 
     @Override
-    public void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+    public void addRow(PartShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
         byte[] key = row.key(keyWidth);
         var partial = (GroupPartial) partials.computeIfAbsent(key, 0, key.length, this::newPartial);
         for (int column = 0; column < shape.accumulators().size(); column++) {

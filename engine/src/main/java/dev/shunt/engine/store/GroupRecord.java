@@ -1,8 +1,8 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.batch.Totals;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Accumulator.Kind;
-import dev.shunt.engine.segment.Totals;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;

@@ -1,8 +1,8 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.batch.RowOrder;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.segment.RowOrder;
 import dev.shunt.engine.segment.Segment;
 import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.engine.segment.SegmentCursor;

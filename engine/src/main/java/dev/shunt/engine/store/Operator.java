@@ -6,7 +6,7 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.segment.SegmentCursor;
-import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import java.util.BitSet;
 import java.util.List;
@@ -30,7 +30,7 @@ public interface Operator {
     List<BatchInput> batchInputs(List<StoreInput> inputs);
 
     /** Adds a row that was built for one of {@link #batchInputs}, for a store that must take it as a change. */
-    default void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+    default void addRow(PartShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
         RowPartial.of(row, partials).add(row.weight());
     }
 

@@ -1,11 +1,11 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.algebra.SortKey;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.segment.RowOrder;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;

@@ -9,7 +9,7 @@ import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.segment.SegmentCursor;
-import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ final class RankingOperator implements Operator {
     }
 
     @Override
-    public void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+    public void addRow(PartShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
         RowPartial partial = RowPartial.of(row, partials);
         partial.add(row.weight());
         if (readsWholePartitions) {

@@ -4,7 +4,6 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.ShardState;
-import dev.shunt.value.vector.Vector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,8 +24,10 @@ public final class TableWriter {
     private final ShardState state;
     private final TableReader reader;
     private final TableSpaces spaces;
+    private final int blockRows;
 
-    public TableWriter(Store.Table table, ShardState state) {
+    public TableWriter(Store.Table table, ShardState state, int blockRows) {
+        this.blockRows = blockRows;
         this.state = state;
         this.reader = new TableReader(table, state);
         this.spaces = reader.spaces;
@@ -126,7 +127,7 @@ public final class TableWriter {
     /** The last block is cut into full ones and a rest, as a table mostly grows at its end. Others are cut evenly. */
     private void replace(Listing listing, MergedBlock merged) {
         int size = merged.size();
-        int full = Math.clamp((long) BLOCK_BYTES * size / Math.max(1, merged.bytes()), 1, Vector.MOST_ROWS);
+        int full = Math.clamp((long) BLOCK_BYTES * size / Math.max(1, merged.bytes()), 1, blockRows);
         int blocks = Math.ceilDiv(size, full);
         int rows = listing.fence() == null ? full : Math.ceilDiv(size, blocks);
         long number = takeNumbers(blocks);

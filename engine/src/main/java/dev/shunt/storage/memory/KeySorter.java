@@ -1,6 +1,6 @@
 package dev.shunt.storage.memory;
 
-import dev.shunt.storage.run.Cursor;
+import dev.shunt.batch.Positions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -95,7 +95,7 @@ final class KeySorter {
         byte[] page = pages.page(address);
         int from = EntryPages.keyFrom(address) + depth;
         int length = Math.min(digitBytes, pages.keyLength(address) - depth);
-        long digit = Cursor.leadingBytes(page, from, from + length) >>> (Long.SIZE - Byte.SIZE * digitBytes);
+        long digit = Positions.leadingBytes(page, from, from + length) >>> (Long.SIZE - Byte.SIZE * digitBytes);
         return digit << LENGTH_BITS | length;
     }
 

@@ -1,8 +1,6 @@
 package dev.shunt.storage.run;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.shunt.batch.Positions;
 import java.util.Arrays;
 
 /**
@@ -10,8 +8,6 @@ import java.util.Arrays;
  * source, and is valid until the next step.
  */
 public abstract class Cursor implements AutoCloseable {
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     private byte[] bytes;
     private int keyFrom;
     private int keyTo;
@@ -39,27 +35,13 @@ public abstract class Cursor implements AutoCloseable {
         this.valueFrom = keyTo;
         this.valueTo = valueTo;
         this.deleted = deleted;
-        this.keyStart = leadingBytes(bytes, keyFrom, keyTo);
+        this.keyStart = Positions.leadingBytes(bytes, keyFrom, keyTo);
     }
 
     /** Shows another cursor's entry, without the first {@code skipped} bytes of its value. */
     protected final void show(Cursor source, int skipped, boolean deleted) {
         show(source.bytes, source.keyFrom, source.keyTo, source.valueTo, deleted);
         valueFrom = source.valueFrom + skipped;
-    }
-
-    /** The first eight bytes of a part of an array, padded with zeros. Parts whose numbers differ are ordered by them. */
-    public static long leadingBytes(byte[] bytes, int from, int to) {
-        int length = to - from;
-        if (from + Long.BYTES <= bytes.length) {
-            long word = (long) LONG.get(bytes, from);
-            return length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
-        }
-        long word = 0;
-        for (int index = 0; index < Long.BYTES; index++) {
-            word = word << Byte.SIZE | (index < length ? bytes[from + index] & 0xFF : 0);
-        }
-        return word;
     }
 
     public final boolean deleted() {

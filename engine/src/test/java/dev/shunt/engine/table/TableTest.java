@@ -2,6 +2,7 @@ package dev.shunt.engine.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -158,11 +159,12 @@ class TableTest {
             }
         });
         if (writes.size() % 3 == 2) {
-            new TableWriter(TABLE, state).overwrite(writes);
+            new TableWriter(TABLE, state, Sizes.STANDARD.blockRows()).overwrite(writes);
             return;
         }
         var observed = new ArrayList<String>();
-        new TableWriter(TABLE, state).write(writes, (write, old) -> observed.add(show(write.key(), old)));
+        new TableWriter(TABLE, state, Sizes.STANDARD.blockRows())
+                .write(writes, (write, old) -> observed.add(show(write.key(), old)));
         assertThat(observed).isEqualTo(expected);
     }
 

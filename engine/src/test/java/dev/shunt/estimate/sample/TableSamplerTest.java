@@ -3,6 +3,7 @@ package dev.shunt.estimate.sample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -27,7 +28,8 @@ class TableSamplerTest {
     }
 
     private void write(LongStream ids, LongFunction<RowChange> change) {
-        new TableWriter(TABLE, state).overwrite(ids.mapToObj(change).toList());
+        new TableWriter(TABLE, state, Sizes.STANDARD.blockRows())
+                .overwrite(ids.mapToObj(change).toList());
     }
 
     @Test

@@ -1,6 +1,5 @@
-package dev.shunt.engine.segment;
+package dev.shunt.batch;
 
-import dev.shunt.storage.run.Cursor;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Vector;
@@ -20,7 +19,7 @@ final class RowSorter {
     /** Rows that agree in more words than this are compared instead, or very wide ones would recurse too deep. */
     private static final int MOST_WORDS = 100;
 
-    private final WeightedRows rows;
+    private final WeightedBatch rows;
     private final List<RowOrder.Part> parts;
     private final long[] keys;
     private final int[] order;
@@ -29,7 +28,7 @@ final class RowSorter {
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter other = new ByteWriter();
 
-    RowSorter(WeightedRows rows, RowOrder by) {
+    RowSorter(WeightedBatch rows, RowOrder by) {
         this.rows = rows;
         parts = by.parts().stream().filter(part -> canDiffer(part, by)).toList();
         keys = new long[rows.size()];
@@ -167,7 +166,8 @@ final class RowSorter {
         for (int place = from; place < until; place++) {
             scratch.reset();
             parts.get(part).write(rows, order[place], scratch);
-            keys[place] = offset >= scratch.size() ? 0 : Cursor.leadingBytes(scratch.array(), offset, scratch.size());
+            keys[place] =
+                    offset >= scratch.size() ? 0 : Positions.leadingBytes(scratch.array(), offset, scratch.size());
             whole &= scratch.size() <= offset + Long.BYTES;
         }
         radix.sort(from, until);

@@ -1,4 +1,4 @@
-package dev.shunt.engine.segment;
+package dev.shunt.batch;
 
 /** Sorts ranges of unsigned keys, and moves an index along with each. It passes over the bits in which no keys differ. */
 final class RadixSort {

@@ -1,4 +1,4 @@
-package dev.shunt.engine.segment;
+package dev.shunt.batch;
 
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Numerics;

@@ -1,16 +1,17 @@
-package dev.shunt.engine.segment;
+package dev.shunt.batch;
 
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Columns;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The order of a segment's rows. A row's <em>position</em> is the bytes of its parts, one after another, and is the very key
- * that the store's own entries use. No position is a prefix of another, and equal positions mean the same row.
+ * The order of a store's rows. A row's <em>position</em> is the bytes of its parts, one after another, and positions
+ * compare as unsigned bytes. No position is a prefix of another, and equal positions mean the same row.
  */
 public record RowOrder(List<Part> parts) {
     public sealed interface Part {
@@ -66,20 +67,44 @@ public record RowOrder(List<Part> parts) {
         return new RowOrder(all);
     }
 
-    boolean startsWithFirstColumn() {
+    public boolean startsWithFirstColumn() {
         return !parts.isEmpty() && parts.getFirst() instanceof Key key && key.column == 0 && !key.descending;
     }
 
     /** Replaces the buffer's contents with a row's position. */
     public void write(Columns rows, int row, ByteWriter out) {
+        writeLeading(parts.size(), rows, row, out);
+    }
+
+    /** The same for the first so many parts, which are a prefix of the position. */
+    public void writeLeading(int count, Columns rows, int row, ByteWriter out) {
         out.reset();
-        for (int part = 0; part < parts.size(); part++) {
+        for (int part = 0; part < count; part++) {
             parts.get(part).write(rows, row, out);
         }
     }
 
+    public byte[] position(Columns rows, int row) {
+        var out = new ByteWriter();
+        write(rows, row, out);
+        return out.toByteArray();
+    }
+
+    /** Those that a position is made of. */
+    public BitSet columns() {
+        var columns = new BitSet();
+        for (Part part : parts) {
+            switch (part) {
+                case Key key -> columns.set(key.column());
+                case Exact exact -> columns.set(exact.column());
+                case Width _ -> {}
+            }
+        }
+        return columns;
+    }
+
     /** Compares a row's position with a bound, and gives 0 if it starts with it. It encodes only as much as that takes. */
-    int compare(Columns rows, int row, byte[] bound, ByteWriter scratch) {
+    public int compare(Columns rows, int row, byte[] bound, ByteWriter scratch) {
         scratch.reset();
         for (int part = 0, start = 0; start < bound.length; part++, start = scratch.size()) {
             if (part == parts.size()) {

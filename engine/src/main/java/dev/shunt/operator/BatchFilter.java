@@ -1,4 +1,4 @@
-package dev.shunt.engine.scan;
+package dev.shunt.operator;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;

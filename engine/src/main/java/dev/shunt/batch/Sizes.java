@@ -1,0 +1,27 @@
+package dev.shunt.batch;
+
+import dev.shunt.value.vector.Vector;
+
+/**
+ * Where the engine cuts its work. No size may change a row of any result. Tests draw them from 1 to 8, so that a table of
+ * a dozen rows crosses the boundaries that a large one does.
+ *
+ * @param batchRows the most rows that an operator gives at once
+ * @param blockRows the most rows of a stored block
+ * @param bufferRows how many rows are gathered before they are added up, and sent or spilled
+ * @param mergedRuns how many runs of about one size are merged into one
+ */
+public record Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns) {
+    public static final Sizes STANDARD = new Sizes(Vector.MOST_ROWS, Vector.MOST_ROWS, 1 << 16, 4);
+
+    public Sizes {
+        if (Math.min(batchRows, blockRows) < 1
+                || Math.max(batchRows, blockRows) > Vector.MOST_ROWS
+                || bufferRows < 1
+                || mergedRuns < 2) {
+            throw new IllegalArgumentException(
+                    "The engine cannot work with batches of %d, blocks of %d, buffers of %d and merges of %d"
+                            .formatted(batchRows, blockRows, bufferRows, mergedRuns));
+        }
+    }
+}

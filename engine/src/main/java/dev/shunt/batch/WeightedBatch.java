@@ -1,0 +1,128 @@
+package dev.shunt.batch;
+
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Columns;
+import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Any number of rows by column, each with the number of times that it counts: +1 inserts it, and -1 retracts it. Its arrays never
+ * change, and may be longer than there are rows.
+ *
+ * @param columns null where a reader did not ask for the column
+ */
+public record WeightedBatch(Vector[] columns, long[] weights, int size) implements Columns {
+    /** Where a {@link Batch}, on which expressions run, has the weights of its rows. */
+    public static final int WEIGHT = -1;
+
+    /** It stands for no rows of any width. */
+    public static final WeightedBatch EMPTY = new WeightedBatch(new Vector[0], new long[0], 0);
+
+    /** The rows of a block, from one up to another. */
+    public static WeightedBatch unpack(PackedColumns block, int from, int until) {
+        int[] rows = from == 0
+                ? Vectors.ascending(until)
+                : IntStream.range(from, until).toArray();
+        return unpack(block, rows, until - from, _ -> true);
+    }
+
+    /** The wanted columns of the first {@code count} of these rows of a block. */
+    public static WeightedBatch unpack(PackedColumns block, int[] rows, int count, IntPredicate wanted) {
+        var columns = new Vector[block.width() - 1];
+        Arrays.setAll(columns, column -> wanted.test(column) ? block.select(column, rows, count) : null);
+        var weights = (Vector.Longs) block.select(columns.length, rows, count);
+        return new WeightedBatch(columns, weights.values(), count);
+    }
+
+    /** The form in which it is stored and sent. It must have all its columns, and the weights become one more. */
+    public byte[] pack() {
+        var all = new ArrayList<>(Arrays.asList(columns));
+        all.add(weightColumn());
+        return PackedColumns.pack(all, size);
+    }
+
+    /** For expressions. There must be at most {@link Vector#MOST_ROWS} rows. */
+    public Batch asBatch() {
+        return Batch.of(size, column -> column == WEIGHT ? weightColumn() : columns[column]);
+    }
+
+    public static long[] weightsOf(Batch rows) {
+        return ((Vector.Longs) rows.column(WEIGHT)).values();
+    }
+
+    private Vector weightColumn() {
+        return new Vector.Longs(LongForm.INTEGER, weights, null);
+    }
+
+    /** The first {@code count} of these rows, in their order. */
+    public WeightedBatch select(int[] rows, int count) {
+        var selectedWeights = new long[count];
+        for (int index = 0; index < count; index++) {
+            selectedWeights[index] = weights[rows[index]];
+        }
+        return new WeightedBatch(map(column -> column.select(rows, count)), selectedWeights, count);
+    }
+
+    public WeightedBatch slice(int from, int until) {
+        return new WeightedBatch(
+                map(column -> Vectors.slice(column, from, until)),
+                Arrays.copyOfRange(weights, from, until),
+                until - from);
+    }
+
+    private Vector[] map(UnaryOperator<Vector> change) {
+        var changed = new Vector[columns.length];
+        Arrays.setAll(changed, column -> columns[column] == null ? null : change.apply(columns[column]));
+        return changed;
+    }
+
+    public WeightedBatch whereWeight(LongPredicate wanted) {
+        var kept = new int[size];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            kept[count] = row;
+            count += wanted.test(weights[row]) ? 1 : 0;
+        }
+        return count == size ? this : select(kept, count);
+    }
+
+    public long heapBytes() {
+        long bytes = (long) Long.BYTES * size;
+        for (Vector column : columns) {
+            bytes += column == null ? 0 : Vectors.heapBytes(column, size);
+        }
+        return bytes;
+    }
+
+    public boolean hasNegativeWeight() {
+        long signs = 0;
+        for (int row = 0; row < size; row++) {
+            signs |= weights[row];
+        }
+        return signs < 0;
+    }
+
+    @Override
+    public Object get(int column, int row) {
+        return columns[column].get(row);
+    }
+
+    @Override
+    public void writeKey(int column, int row, ByteWriter out) {
+        columns[column].writeKey(row, out);
+    }
+
+    @Override
+    public void write(int column, int row, ByteWriter out) {
+        columns[column].write(row, out);
+    }
+}
