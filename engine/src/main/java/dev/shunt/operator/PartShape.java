@@ -16,4 +16,9 @@ import java.util.List;
  *
  * @param accumulators for groups, the ids of those that the columns after the key belong to
  */
-public record PartShape(BatchShape rows, List<Integer> accumulators) {}
+public record PartShape(BatchShape rows, List<Integer> accumulators) {
+    /** That of its trace. It is stored, and tells a store's parts apart, as the inputs of a check may differ in width. */
+    public String name() {
+        return rows.width() + " columns for " + accumulators;
+    }
+}

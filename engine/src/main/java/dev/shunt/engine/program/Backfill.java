@@ -2,7 +2,7 @@ package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.store.BatchInput;
+import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import java.util.List;
 import java.util.Set;

@@ -14,7 +14,7 @@ import dev.shunt.engine.segment.Segment;
 import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.engine.segment.SegmentIndex;
-import dev.shunt.engine.store.BatchInput;
+import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;

@@ -8,6 +8,7 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.segment.SegmentCursor;
 import dev.shunt.expression.Expression;
+import dev.shunt.operator.BatchInput;
 import dev.shunt.storage.ShardState;
 import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;

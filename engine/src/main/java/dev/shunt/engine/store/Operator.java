@@ -6,6 +6,7 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.storage.ShardState;
 import java.util.BitSet;

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;

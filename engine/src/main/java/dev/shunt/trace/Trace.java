@@ -1,0 +1,114 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * One shard's rows of one part of a store: the sum of some runs.
+ *
+ * <p>It is a value. A write gives another trace that shares the runs of this one. So a snapshot or a fork is the trace itself, an
+ * operator can read the state before and after an epoch, and work that fails is undone by keeping the old value.
+ *
+ * @param runs the oldest first
+ */
+public record Trace(BatchShape shape, List<Run> runs) {
+    public static Trace empty(BatchShape shape) {
+        return new Trace(shape, List.of());
+    }
+
+    /** With these rows added, as one run on the heap. They may be in any order, and later ones are newer. */
+    public Trace insert(WeightedBatch rows, WorkContext work) {
+        return rows.size() == 0
+                ? this
+                : attach(RunWriter.inMemory(shape.order(), List.of(shape.consolidate(rows)), work));
+    }
+
+    /** With a run that was built elsewhere, as by a backfill. */
+    public Trace attach(Run run) {
+        return splice(runs.size(), runs.size(), run);
+    }
+
+    /**
+     * The rows within some ranges, consolidated and in order. A lookup of many keys is one call, with a range for each.
+     *
+     * @param ranges which ascend, and do not overlap
+     * @param columns the batches have these and the {@linkplain BatchShape#essentialColumns essential ones}
+     */
+    public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+        return sum(runs, ranges, columns, work)
+                .flatMap(rows -> BatchCursor.of(
+                        shape.withoutTombstones(rows), work.sizes().batchRows()));
+    }
+
+    private BatchCursor sum(List<Run> some, List<PositionRange> ranges, BitSet columns, WorkContext work) {
+        BitSet read = shape.essentialColumns();
+        read.or(columns);
+        return new MergingCursor(
+                shape,
+                some.stream()
+                        .map(run -> new RunCursor(run, shape.order(), ranges, read, work))
+                        .toList(),
+                work);
+    }
+
+    /** The rows in its runs, some of which may cancel. */
+    public long storedRows() {
+        return runs.stream().mapToLong(Run::rows).sum();
+    }
+
+    /**
+     * Neighbouring runs that should become one, or none. With 4 as {@code mergedRuns}, runs of 1-3 rows are in the lowest tier, those
+     * of 4-15 in the next, and four of a tier are due. A run counts as no smaller than any newer one, or those between two large runs
+     * would never meet.
+     */
+    public List<Run> dueMerge(int mergedRuns) {
+        int tier = -1;
+        int end = runs.size();
+        for (int index = runs.size() - 1; index >= 0; index--) {
+            int own = (int) (Math.log(runs.get(index).rows() + 0.5) / Math.log(mergedRuns));
+            if (own > tier) {
+                tier = own;
+                end = index + 1;
+            }
+            if (end - index == mergedRuns) {
+                return runs.subList(index, end);
+            }
+        }
+        return List.of();
+    }
+
+    /** The rows of the one run that can {@linkplain #replace replace} these neighbours. */
+    public BatchCursor merge(List<Run> neighbours, WorkContext work) {
+        var all = new BitSet();
+        all.set(0, shape.width());
+        BatchCursor sum = sum(neighbours, List.of(PositionRange.ALL), all, work);
+        return neighbours.getFirst().equals(runs.getFirst())
+                ? sum.flatMap(rows -> BatchCursor.of(shape.withoutTombstones(rows), rows.size()))
+                : sum;
+    }
+
+    /**
+     * With one run in the place of neighbours that have its rows. A merge may end long after it began, so this may be a later value of
+     * its trace, or a fork. One that no longer has those neighbours stays as it is.
+     */
+    public Trace replace(List<Run> neighbours, Run merged) {
+        int from = Collections.indexOfSubList(runs, neighbours);
+        return from < 0 ? this : splice(from, from + neighbours.size(), merged);
+    }
+
+    private Trace splice(int from, int until, Run run) {
+        var next = new ArrayList<>(runs.subList(0, from));
+        if (run.rows() > 0) {
+            next.add(run);
+        }
+        next.addAll(runs.subList(until, runs.size()));
+        return new Trace(shape, List.copyOf(next));
+    }
+}

@@ -1,0 +1,200 @@
+package dev.shunt.work;
+
+import dev.shunt.batch.Sizes;
+import dev.shunt.value.Supervision;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/**
+ * Lends memory to one piece of work, counts its rows, and stops it. Contexts form a tree whose root is the node's one pool: an epoch
+ * is a child of that, and a store's part in the epoch a child of the epoch. Whatever is charged to a context is charged to all
+ * above it, so their limits may add up to more than the pool, but their use cannot. Safe from any thread.
+ */
+public final class WorkContext implements AutoCloseable {
+    private final WorkContext parent;
+    private final String name;
+    private final long mostBytes;
+    private final Sizes sizes;
+    private final LongAdder rowsRead = new LongAdder();
+    private final LongAdder rowsWritten = new LongAdder();
+
+    /** Written only under the root's lock. It is taken once for a batch, and not for a row. */
+    private final AtomicLong bytes = new AtomicLong();
+
+    private final Object lock;
+    private volatile boolean cancelled;
+    private boolean closed;
+
+    private WorkContext(WorkContext parent, String name, long mostBytes, Sizes sizes) {
+        this.parent = parent;
+        this.name = name;
+        this.mostBytes = mostBytes;
+        this.sizes = sizes;
+        this.lock = parent == null ? new Object() : parent.lock;
+    }
+
+    public static WorkContext ofNode(long bytes, Sizes sizes) {
+        return new WorkContext(null, "the node", bytes, sizes);
+    }
+
+    /** @param work what it is for, as an error would name it: "the backfill of store 7" */
+    public WorkContext child(String work, long limit) {
+        return new WorkContext(this, work, limit, sizes);
+    }
+
+    public Sizes sizes() {
+        return sizes;
+    }
+
+    /** An empty one, for something that grows and shrinks, such as a buffer. */
+    public Reservation newReservation() {
+        return new Reservation();
+    }
+
+    /** The bytes that this context and those below it hold. */
+    public long bytes() {
+        return bytes.get();
+    }
+
+    /** Counts stored rows that were decoded. */
+    public void countRead(long rows) {
+        for (WorkContext each = this; each != null; each = each.parent) {
+            each.rowsRead.add(rows);
+        }
+    }
+
+    /** Counts rows that were put into a run, by a write or a merge. */
+    public void countWritten(long rows) {
+        for (WorkContext each = this; each != null; each = each.parent) {
+            each.rowsWritten.add(rows);
+        }
+    }
+
+    public long rowsRead() {
+        return rowsRead.sum();
+    }
+
+    public long rowsWritten() {
+        return rowsWritten.sum();
+    }
+
+    /** Makes the next {@link #check} or reservation fail, here and below. */
+    public void cancel() {
+        cancelled = true;
+    }
+
+    public void check() {
+        for (WorkContext each = this; each != null; each = each.parent) {
+            if (each.cancelled) {
+                throw new WorkFailure.Cancelled(each.name);
+            }
+        }
+    }
+
+    /** Evaluates expressions. Functions that make long values reserve them here first, until this returns. */
+    public <T> T evaluate(Supplier<T> expressions) {
+        Reservation ofRow = newReservation();
+        try (Reservation ofBatch = newReservation()) {
+            return Supervision.call(new Evaluation(ofRow, ofBatch), expressions);
+        }
+    }
+
+    /** Cancels the work, and gives back all that it and those below it still hold. */
+    @Override
+    public void close() {
+        cancel();
+        synchronized (lock) {
+            add(-bytes.get());
+            closed = true;
+        }
+    }
+
+    /** A closed context has already given back all that is below it, so a late release stops there. */
+    private void add(long more) {
+        for (WorkContext each = this; each != null && !each.closed; each = each.parent) {
+            each.bytes.addAndGet(more);
+        }
+    }
+
+    /** Returns the context that has no room, or null once the bytes are taken. */
+    private WorkContext take(long more) {
+        synchronized (lock) {
+            if (more > 0) {
+                check();
+                for (WorkContext each = this; each != null; each = each.parent) {
+                    if (more > each.mostBytes - each.bytes.get()) {
+                        return each;
+                    }
+                }
+            }
+            add(more);
+            return null;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    /** Some of a context's memory, for one thread at a time. Resize it before allocating. */
+    public final class Reservation implements AutoCloseable {
+        private long held;
+
+        private Reservation() {}
+
+        /** @throws WorkFailure.OutOfMemory if there is no room; it then keeps its size */
+        public void resize(long size) {
+            WorkContext full = take(size - held);
+            if (full != null) {
+                throw new WorkFailure.OutOfMemory(WorkContext.this, full, full.mostBytes);
+            }
+            held = size;
+        }
+
+        /** For work that can spill or evict instead. */
+        public boolean tryResize(long size) {
+            boolean fits = take(size - held) == null;
+            held = fits ? size : held;
+            return fits;
+        }
+
+        @Override
+        public void close() {
+            resize(0);
+        }
+    }
+
+    private final class Evaluation implements Supervision.Supervisor {
+        private final Reservation ofRow;
+        private final Reservation ofBatch;
+
+        Evaluation(Reservation ofRow, Reservation ofBatch) {
+            this.ofRow = ofRow;
+            this.ofBatch = ofBatch;
+        }
+
+        @Override
+        public void check() {
+            WorkContext.this.check();
+        }
+
+        @Override
+        public void reserve(long more) {
+            ofRow.resize(ofRow.held + more);
+        }
+
+        @Override
+        public void hold(long more) {
+            ofBatch.resize(ofBatch.held + more);
+        }
+
+        @Override
+        public void release() {
+            if (ofRow.held > 0) {
+                ofRow.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.shunt.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.testing.Batches;
+import dev.shunt.testing.Batches.Weighted;
+import dev.shunt.testing.RandomSizes;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TraceTest {
+    private static final List<PositionRange> ALL = List.of(PositionRange.ALL);
+    private static final BatchShape TABLE = new BatchShape(RowOrder.byKey(1), 2, 1, new Combine.KeepLatest());
+
+    private WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("trace.seeds", 150));
+    }
+
+    /** Every earlier value stays in the list, as a snapshot or a fork would. A merge ends after later writes, and in all of them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void holdsTheSumOfWhatItWasGivenHoweverThatIsCutAndMerged(long seed) {
+        var random = new Random(new Random(seed).nextLong());
+        work = WorkContext.ofNode(64 << 20, RandomSizes.of(seed));
+        var values = new ArrayList<>(List.of(RandomTrace.empty(random)));
+        for (int step = 0; step < 40; step++) {
+            RandomTrace from = values.get(random.nextInt(5) == 0 ? random.nextInt(values.size()) : values.size() - 1);
+            values.add(from.withMoreRows(random, work));
+            List<Run> due = from.trace().dueMerge(work.sizes().mergedRuns());
+            if (!due.isEmpty()) {
+                Run merged = merge(from.trace(), due);
+                values.replaceAll(value -> value.with(value.trace().replace(due, merged)));
+            }
+            compare(values.getLast(), random);
+            compare(values.get(random.nextInt(values.size())), random);
+        }
+        assertThat(work.bytes()).isZero();
+    }
+
+    private void compare(RandomTrace value, Random random) {
+        Trace trace = value.trace();
+        assertThat(value.comparable(inOrder(trace, ALL))).isEqualTo(value.expected());
+        assertThat(scanInPieces(trace)).hasSameSizeAs(value.expected().keySet());
+
+        List<Long> keys = LongStream.range(-3, 9)
+                .filter(_ -> random.nextBoolean())
+                .boxed()
+                .toList();
+        var within = new HashMap<>(value.expected());
+        within.keySet().removeIf(row -> row.getFirst() == null || !keys.contains((Long) row.getFirst()));
+        assertThat(value.comparable(
+                        inOrder(trace, keys.stream().map(TraceTest::key).toList())))
+                .isEqualTo(within);
+    }
+
+    private List<Weighted> inOrder(Trace trace, List<PositionRange> ranges) {
+        var positions = new ArrayList<byte[]>();
+        List<Weighted> rows =
+                Batches.rows(trace.read(ranges, Batches.allColumns(), work).flatMap(batch -> {
+                    assertThat(batch.size()).isLessThanOrEqualTo(work.sizes().batchRows());
+                    for (int row = 0; row < batch.size(); row++) {
+                        positions.add(trace.shape().order().position(batch, row));
+                    }
+                    return BatchCursor.of(batch, batch.size());
+                }));
+        for (int row = 1; row < positions.size(); row++) {
+            assertThat(Arrays.compareUnsigned(positions.get(row - 1), positions.get(row)))
+                    .isNegative();
+        }
+        return rows;
+    }
+
+    /** With a new cursor for each batch, as after a failover. */
+    private List<Weighted> scanInPieces(Trace trace) {
+        var rows = new ArrayList<Weighted>();
+        for (PositionRange rest = PositionRange.ALL; ; ) {
+            try (WorkContext piece = work.child("a piece", Long.MAX_VALUE)) {
+                BatchCursor cursor = trace.read(List.of(rest), new BitSet(), piece);
+                WeightedBatch batch = cursor.next();
+                while (batch != null && batch.size() == 0) {
+                    batch = cursor.next();
+                }
+                if (batch == null) {
+                    return rows;
+                }
+                rows.addAll(Batches.rows(BatchCursor.of(batch, batch.size())));
+                rest = rest.after(trace.shape().order().position(batch, batch.size() - 1));
+            }
+        }
+    }
+
+    @Test
+    void aLookupDecodesOnlyTheRowsAndColumnsThatItAsksFor() {
+        Trace trace = Trace.empty(TABLE).insert(numbered(0, 20_000, 1), work);
+
+        assertThat(Batches.rows(trace.read(List.of(key(7), key(19_000), key(30_000)), new BitSet(), work)))
+                .containsExactly(Weighted.of(1, 7L, null), Weighted.of(1, 19_000L, null));
+        assertThat(work.rowsRead()).isEqualTo(2);
+    }
+
+    @Test
+    void runsAndRewritesGrowWithTheLogarithmOfTheRows() {
+        Trace trace = Trace.empty(TABLE);
+        for (int epoch = 0; epoch < 1000; epoch++) {
+            trace = settled(trace.insert(numbered(4 * epoch, 4 * epoch + 4, 1), work));
+            assertThat(trace.runs()).hasSizeLessThanOrEqualTo(3 * 5);
+        }
+        assertThat(work.rowsWritten()).isLessThanOrEqualTo(5 * 4000);
+    }
+
+    @Test
+    void aTombstoneGoesOnceNothingLiesUnderIt() {
+        Trace trace = Trace.empty(TABLE).insert(numbered(0, 100, 1), work).insert(numbered(0, 100, -1), work);
+
+        assertThat(trace.replace(trace.runs(), merge(trace, trace.runs())).storedRows())
+                .isZero();
+    }
+
+    @Test
+    void aScanFailsRatherThanPassItsMemory() {
+        Trace trace = Trace.empty(TABLE).insert(numbered(0, 1000, 1), work);
+
+        assertThatThrownBy(trace.read(ALL, Batches.allColumns(), work.child("a read", 1000))::toList)
+                .isInstanceOf(WorkFailure.OutOfMemory.class);
+    }
+
+    private Trace settled(Trace trace) {
+        List<Run> due = trace.dueMerge(work.sizes().mergedRuns());
+        return due.isEmpty() ? trace : settled(trace.replace(due, merge(trace, due)));
+    }
+
+    private Run merge(Trace trace, List<Run> runs) {
+        return RunWriter.inMemory(trace.shape().order(), trace.merge(runs, work).toList(), work);
+    }
+
+    private static WeightedBatch numbered(int from, int until, long weight) {
+        return Batches.of(LongStream.range(from, until)
+                .mapToObj(id -> Weighted.of(weight, id, "row " + id))
+                .toList());
+    }
+
+    private static PositionRange key(long id) {
+        return PositionRange.within(KeyCodec.encode(List.of(id)));
+    }
+}
