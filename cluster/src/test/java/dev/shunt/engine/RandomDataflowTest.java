@@ -36,6 +36,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomDataflowTest {
     private static final int MIGRATIONS = 6;
 
+    /** A small heap lets an epoch store one block, so with blocks of one row a backfill can need hundreds of epochs in a row. */
+    private static final int EPOCHS_WITH_CRASHES = 200;
+
+    private static final int MOST_EPOCHS = 5000;
+
     /** Joins multiply rows, so a dataflow is cancelled before it grows too large for the oracle. */
     private static final int MOST_ROWS = 400;
 
@@ -46,6 +51,7 @@ class RandomDataflowTest {
     private EngineRig rig;
     private RigStorage storage;
     private Dataflow live;
+    private boolean crashes = true;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("engine.seeds", 100));
@@ -84,6 +90,7 @@ class RandomDataflowTest {
             takeCheckpoint();
             for (int migration = 0; migration < MIGRATIONS; migration++) {
                 migrate();
+                crashes = true;
                 for (int epoch = 0; epoch < 3; epoch++) {
                     compare(live, epoch(live, 0));
                 }
@@ -113,6 +120,8 @@ class RandomDataflowTest {
         int pace = 1 + draw.random().nextInt(40);
         for (int epoch = 0; epoch < epochsUntilCancel; epoch++) {
             // The pace rises, so that crashes cannot keep a long fill from its end.
+            crashes = epoch < EPOCHS_WITH_CRASHES;
+            assertThat(epoch).as("the epochs of one migration").isLessThan(MOST_EPOCHS);
             EpochOutcome outcome = epoch(transition, draw.random().nextInt(pace + 3 * epoch + 1));
             compareStores(live);
             if (outcome.filled()) {
@@ -131,7 +140,7 @@ class RandomDataflowTest {
                 .limit(draw.oneIn(6) ? 0 : draw.random().nextInt(30))
                 .toList();
         sinceCheckpoint.addAll(writes);
-        if (draw.oneIn(10)) {
+        if (draw.oneIn(10) && crashes) {
             rig.interrupt(dataflow, writes, fillRows, draw.random().nextInt(30));
             rig.restartOn(storage::open);
             writes = sinceCheckpoint;

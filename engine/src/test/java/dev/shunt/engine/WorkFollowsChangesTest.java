@@ -53,7 +53,9 @@ class WorkFollowsChangesTest {
 
     private long entriesTouchedBy(RowChange... changes) {
         ShardState.Usage before = rig.usage();
-        rig.write(dataflow, List.of(changes));
+        assertThat(rig.write(dataflow, List.of(changes)).rowsChanged())
+                .as("the rows that stores take in and joins give")
+                .isLessThanOrEqualTo(4L * changes.length);
         ShardState.Usage after = rig.usage();
         return after.read() + after.written() - before.read() - before.written();
     }

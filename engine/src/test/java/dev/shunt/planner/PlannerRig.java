@@ -126,8 +126,9 @@ final class PlannerRig implements AutoCloseable {
         return entriesTouched() - before;
     }
 
+    /** An entry can hold a block of rows, so the rows that pass between the stores count too. */
     long entriesTouched() {
-        return engine.usage().read() + engine.usage().written();
+        return engine.usage().read() + engine.usage().written() + engine.derivedRows();
     }
 
     private List<Write> wholeTables() {

@@ -58,6 +58,7 @@ public final class EngineRig implements AutoCloseable {
     private long epoch;
     private boolean failsOver;
     private int rangesSaved;
+    private long derivedRows;
     private NodeLimit limit = NodeLimit.NONE;
     private Sizes sizes = Sizes.STANDARD;
 
@@ -203,6 +204,7 @@ public final class EngineRig implements AutoCloseable {
                 .map(state -> CompletableFuture.runAsync(() -> state.seal().close(), scheduler))
                 .toArray(CompletableFuture[]::new)));
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
+        derivedRows += Math.max(0, sum.rowsChanged() - changes.size());
         dataflow = next;
         failures = sum.failures();
         if (!sum.filled()) {
@@ -336,6 +338,11 @@ public final class EngineRig implements AutoCloseable {
     /** The entries read and written for all spaces that exist. */
     public ShardState.Usage usage() {
         return total(states.stream().flatMap(state -> state.spaces().stream().map(state::usage)));
+    }
+
+    /** The rows that derived stores have taken in and joins have given. Unlike entries, they do not depend on how rows are stored. */
+    public long derivedRows() {
+        return derivedRows;
     }
 
     private static ShardState.Usage total(Stream<ShardState.Usage> usages) {
