@@ -94,7 +94,7 @@ public record SourceSpec(
      *
      * @param connector Debezium's: its address in Kafka Connect, or a file with its configuration
      * @param follows in place of a connector. The tables then promise only what the topics' records say
-     * @param filtered whether some of Debezium's changes never reach the topics; a release that does not know it skips it
+     * @param filtered whether some of Debezium's changes never reach the topics
      */
     public record Kafka(
             String brokers,

@@ -27,8 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NettyTransportTest {
@@ -240,9 +238,9 @@ class NettyTransportTest {
         return start(new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, cluster));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "known a b"})
-    void anEmptyNodeHearsTheFoundingOfOneThatItDoesNotKnow(String name) {
+    @Test
+    void anEmptyNodeHearsTheFoundingOfOneThatItDoesNotKnow() {
+        Founding theirs = Founding.parse("known a b");
         var learned = new CompletableFuture<Founding>();
         FoundingSource empty = new FoundingSource() {
             @Override
@@ -251,14 +249,14 @@ class NettyTransportTest {
             }
 
             @Override
-            public void heard(NodeId peer, Founding theirs) {
-                learned.complete(theirs);
+            public void heard(NodeId peer, Founding heard) {
+                learned.complete(heard);
             }
         };
         start(new NettyTransport(A, peers.subList(0, 1), Switchboard.BIND_ADDRESS, CLUSTER, empty, Optional.empty()));
-        NettyTransport b = start(B, () -> Founding.parse(name));
+        NettyTransport b = start(B, () -> theirs);
 
-        assertThat(learned).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Founding.parse(name));
+        assertThat(learned).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(theirs);
         eventually(() -> assertThat(b.call(A, WHO, null)).succeedsWithin(Duration.ofSeconds(30)));
     }
 

@@ -136,7 +136,7 @@ public final class FakeDatabase implements Database {
         };
     }
 
-    /** One without twins, as at feature level 1. It has no rows, and ends when somebody waits for it. */
+    /** One whose tables have no twins. It has no rows, and ends when somebody waits for it. */
     public synchronized void beginLargeLoad(String table) {
         largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed));
     }

@@ -1,7 +1,6 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Target;
-import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,9 +26,9 @@ record Offsets(Map<Integer, Topic> tables) {
             Map<Integer, Long> next,
             Map<Integer, Integer> leaderEpochs,
             long begunAtMillis,
-            @Since(2) Optional<Map<Integer, List<Long>>> landed,
-            @Since(3) Optional<Map<Integer, Long>> lastSentMillis,
-            @Since(3) Optional<Map<Integer, Long>> staleFrom) {
+            Optional<Map<Integer, List<Long>>> landed,
+            Optional<Map<Integer, Long>> lastSentMillis,
+            Optional<Map<Integer, Long>> staleFrom) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());

@@ -1,6 +1,5 @@
 package dev.shunt.sources.postgres;
 
-import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -17,13 +16,9 @@ import java.util.Set;
  * @param membership the version of the publication's row, and the rows that put the table in it; empty if none does
  * @param files for the table or each partition, the file that holds it, which TRUNCATE and any rewriting replace
  * @param columns the number of each, which one that is dropped and added again does not keep
- * @param structure a release that does not know it skips it and leaves it out, and the table is then copied again
+ * @param structure absent in a position of 40f579d, and the table is then copied again
  */
-record Coverage(
-        String membership,
-        Map<Long, Long> files,
-        Map<String, Integer> columns,
-        @Since(2) Optional<Structure> structure) {
+record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> columns, Optional<Structure> structure) {
     static final Coverage NONE = new Coverage("", Map.of(), Map.of(), Optional.empty());
 
     /**
@@ -40,9 +35,9 @@ record Coverage(
             String key,
             Map<Long, Long> attachments,
             Map<String, String> types,
-            @Since(3) Optional<Map<Long, List<Long>>> lineage,
-            @Since(3) Optional<Long> withdrawals,
-            @Since(3) Optional<Long> lastWithdrawn) {}
+            Optional<Map<Long, List<Long>>> lineage,
+            Optional<Long> withdrawals,
+            Optional<Long> lastWithdrawn) {}
 
     /**
      * How the catalog stood at one time.

@@ -1,7 +1,6 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.sources.sink.Target;
-import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +25,7 @@ record Position(
         Map<Integer, Copy> tables,
         Optional<Timeline> timeline,
         Optional<PgOutputMessage.Begin> last,
-        @Since(2) Optional<List<Long>> places) {
+        Optional<List<Long>> places) {
     /** Two minutes' worth while only other tables are written. A server saves its slots more often than that. */
     private static final int MOST_PLACES = 256;
 

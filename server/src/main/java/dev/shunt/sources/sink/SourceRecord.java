@@ -4,7 +4,6 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -24,9 +23,9 @@ import java.util.stream.Collectors;
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
  * @param columnNames for each table's {@link Target#id}, its {@link Target#originNames} at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
- * @param staleRows a Kafka source's outlast a reset, as its old rows may. A release that does not know it skips it
+ * @param staleRows a Kafka source's outlast a reset, as its old rows may
  * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
- * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may. A release that does not know it leaves it out
+ * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may
  * @param connectorSettings present if the connector passed when it was last asked: those of its settings that a reader needs, none of them secret
  */
 public record SourceRecord(
@@ -39,9 +38,9 @@ public record SourceRecord(
         long rejected,
         Map<Integer, Map<Integer, String>> columnNames,
         long currentAtMillis,
-        @Since(2) Optional<StaleRows> staleRows,
-        @Since(3) Optional<String> positionBeforeReset,
-        @Since(3) Optional<Map<Integer, InexactColumns>> inexactColumns,
+        Optional<StaleRows> staleRows,
+        Optional<String> positionBeforeReset,
+        Optional<Map<Integer, InexactColumns>> inexactColumns,
         Optional<Map<String, String>> connectorSettings) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());

@@ -1,7 +1,6 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.value.Since;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,8 +16,7 @@ import java.util.stream.Collectors;
  * @param keys by {@link Target#id}, hashes of the rows' keys. Once there are {@link #MOST_KEYS}, any row may be stale
  * @param afterLoss the tables whose stale rows may have missed records that are gone, which no reset brings back
  */
-public record StaleRows(
-        Map<Integer, Set<Long>> keys, @Since(3) Optional<Set<Integer>> afterLoss) {
+public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> afterLoss) {
     static final StaleRows NONE = new StaleRows(Map.of(), Optional.empty());
 
     /** They are written with every commit. */
