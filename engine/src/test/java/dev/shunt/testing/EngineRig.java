@@ -1,5 +1,6 @@
 package dev.shunt.testing;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
@@ -57,7 +58,9 @@ public final class EngineRig implements AutoCloseable {
     private long epoch;
     private boolean failsOver;
     private int rangesSaved;
+    private long derivedRows;
     private NodeLimit limit = NodeLimit.NONE;
+    private Sizes sizes = Sizes.STANDARD;
 
     private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
         this.nodes = nodes;
@@ -108,6 +111,7 @@ public final class EngineRig implements AutoCloseable {
                             buildBytes,
                             MemorySpillFile::new,
                             limit,
+                            sizes,
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
@@ -118,6 +122,13 @@ public final class EngineRig implements AutoCloseable {
     /** Starts again on the same states, which must not be in the middle of anything. */
     public EngineRig within(NodeLimit other) {
         limit = other;
+        start(states);
+        return this;
+    }
+
+    /** Likewise. */
+    public EngineRig sized(Sizes other) {
+        sizes = other;
         start(states);
         return this;
     }
@@ -193,6 +204,7 @@ public final class EngineRig implements AutoCloseable {
                 .map(state -> CompletableFuture.runAsync(() -> state.seal().close(), scheduler))
                 .toArray(CompletableFuture[]::new)));
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
+        derivedRows += Math.max(0, sum.rowsChanged() - changes.size());
         dataflow = next;
         failures = sum.failures();
         if (!sum.filled()) {
@@ -326,6 +338,11 @@ public final class EngineRig implements AutoCloseable {
     /** The entries read and written for all spaces that exist. */
     public ShardState.Usage usage() {
         return total(states.stream().flatMap(state -> state.spaces().stream().map(state::usage)));
+    }
+
+    /** The rows that derived stores have taken in and joins have given. Unlike entries, they do not depend on how rows are stored. */
+    public long derivedRows() {
+        return derivedRows;
     }
 
     private static ShardState.Usage total(Stream<ShardState.Usage> usages) {
