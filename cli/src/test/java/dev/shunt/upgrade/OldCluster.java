@@ -94,7 +94,8 @@ final class OldCluster implements AutoCloseable {
 
     void awaitConverted(int... nodes) {
         for (int node : nodes) {
-            eventually(() -> assertThat(folderOf(node).resolve("shards")).as(output(ALL)).doesNotExist());
+            eventually(() ->
+                    assertThat(folderOf(node).resolve("shards")).as(output(ALL)).doesNotExist());
         }
     }
 

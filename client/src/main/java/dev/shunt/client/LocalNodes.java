@@ -1,8 +1,8 @@
 package dev.shunt.client;
 
-import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.topology.MembershipState;

@@ -78,14 +78,20 @@ final class ConvertingFolder {
         return staged + Files.getFileStore(node.path()).getUsableSpace();
     }
 
-    /** Throws away what any other attempt has left. */
-    void stage(Note wanted, ClusterShape shape) throws IOException {
+    /**
+     * Throws away what any other attempt has left.
+     *
+     * @param isBeyond whether the old log is longer than the one that is converted, as it may have become since the last start
+     */
+    void stage(Note wanted, boolean isBeyond, ClusterShape shape) throws IOException {
         if (note.filter(noted -> noted.attempt.isSameAs(wanted.attempt)).isEmpty()) {
             if (note.isPresent()) {
                 LOG.warn("The old release has run since a conversion began here, so that one is thrown away.");
             }
             delete(node.staging());
             save(wanted);
+        } else if (note.orElseThrow().isExpendable && isBeyond) {
+            save(note.orElseThrow().at(note.orElseThrow().stage, false));
         }
         Files.createDirectories(node.staging());
         if (node.shape().isEmpty()) {

@@ -109,6 +109,7 @@ final class Participant {
         joined = joined.filter(attempt::isSameAs).or(() -> Optional.of(attempt));
         folder.stage(
                 new Note(old.owner(), provenance, joined.orElseThrow(), beginsLog, Stage.JOINED, isExpendable),
+                own.isBeyond(attempt),
                 canvass.shape());
         Note note = folder.note().orElseThrow();
         VoterSet voters = note.attempt().voters();

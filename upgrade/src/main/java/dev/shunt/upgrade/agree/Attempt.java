@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param voters the old log's at that position, which are the new log's first. Unknown to a node that only heard the founding
  */
 public record Attempt(LogPosition from, VoterSet voters, Provenance provenance) {
-    private static final Pattern TOKEN = Pattern.compile("from-(\\d+)\\.(\\d+)-(graph|token)-(.*)");
+    private static final Pattern TOKEN = Pattern.compile("from-(\\d+)\\.(-?\\d+)-(graph|token)-(.*)");
 
     /** The inverse of {@link #founding}. Empty for a cluster that was founded by this release. */
     static Optional<Attempt> behind(Founding.Known founding) {

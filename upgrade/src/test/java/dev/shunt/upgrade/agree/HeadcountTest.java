@@ -152,7 +152,8 @@ class HeadcountTest {
     private void put(int node, Provenance provenance, long end) {
         var log = new Standing.Log(new LogPosition(1, end), voters);
         var shape = new ClusterShape(List.of(), 1);
-        standings.put(new NodeId(node), new Standing(provenance, Optional.of(log), shape, Optional.empty(), Stage.JOINED));
+        standings.put(
+                new NodeId(node), new Standing(provenance, Optional.of(log), shape, Optional.empty(), Stage.JOINED));
     }
 
     private void join(int node, Attempt attempt, Stage stage) {

@@ -1,0 +1,46 @@
+# Converting the folders of released builds
+
+**The problem.** The storage engine is about to be replaced, and a folder of `40f579d` or `3e0d3305` must still open. About 2,500 lines kept old builds running
+beside new ones, and four known issues came from trusting state that those had derived. So the new release reads only what cannot be computed again,
+with [a frozen reader](README.md), and the cluster stops once. This entry is about how that data gets into a running cluster without a moment at which a crash loses it.
+
+## Where the rows go
+| Option | Why not, or why |
+|---|---|
+| Each node rewrites its own replicas in place | It needs a writer of the new engine's files, so it changes with every engine. Replicas that were behind would have to agree afterwards. |
+| Run the old release, back up, and restore | It needs the old release at hand, and leaves out history and unfinished migrations. It stays the way for `165e749`. |
+| **Found a new cluster beside the old files, and write the rows as loads** | It uses `Database.beginLoad` and nothing below it. Placement, replication, checkpoints, repair and full disks are the cluster's own. |
+
+The ledger gains two steps. `BeginImport` has the graph, users, history and queue. `EndImport` is void until a checkpoint has every write.
+Between them the coordinator gives out no layout, which is the one thing that every read and write of a client needs.
+
+Progress needed no new state. Each shard is a stream with a source offset, as a topic is. That also fences a writer that was given up for lost:
+without it, a late piece of a shard could overwrite the tail. A stream that breaks off starts over, which is harmless as its rows are upserts.
+
+Tables keep their stores and slots, so no row is decoded, and the sources' positions need no renumbering. Views are one group of stores that is set aside,
+and the code that mends views after a heavy write builds them.
+
+## Which log, and only once
+An **attempt** is a position in the old log. The new cluster's founding is made of that position and the old cluster's tokens. So if the old release runs again,
+the next attempt is another cluster, and the transport keeps the two apart. A node that was down for a month can also tell from a greeting that the cluster is its own,
+though the others have forgotten the conversion.
+
+The hard part was the end. The first design logged `EndImport` and then had each node shut the old release out. A crash between the two leaves a new cluster that takes
+writes, and old folders that still start. So the order is the reverse: most old voters, none with a longer log, first replace their identity files.
+That is a promise as in Paxos. A node that has made it stays with its attempt until so many voters show longer logs that the attempt can never have ended.
+
+## Wrong guesses
+- **A majority of the voters would do.** It does for Raft, but the promise check has a fault in which one disk is an old copy, one node is behind, and only the third has a write.
+  An ordinary restart waits for the third, and so does this. An empty node can stand in.
+- **An empty ledger could count as "no import".** A node with an empty disk that won the first election would then have told all others to delete their old files. They wait for the step itself.
+- **Nodes could ask each other over the cluster's transport.** Those of different foundings do not talk. A visitor's transport, which only dials, is admitted by all.
+- **The new data could move into place when the import ends.** The running node has its paths open, so it moves at the next start.
+
+## What it costs
+MEASURED
+
+Every source reads its tables again, as no record shows whether an old build spoilt their rows. Commit points begin again at 0; carrying them on would have touched the backlog,
+the first checkpoint and the first publication for a number that only `status` shows.
+
+**Tests.** `HeadcountTest`, `ReleasedFoldersIT`, `ConversionCrashesIT`, `ConversionOfDamagedFoldersIT`, `ConversionWithAbsentNodesIT`, `ConversionOnAFullDiskIT`.
+The old release itself cannot run in CI, so that it starts in the middle, and refuses afterwards, was tried by hand.
