@@ -24,7 +24,7 @@ public sealed interface ConnectorCheck {
         }
         try {
             var settings = ConnectorSettings.of(connector.get());
-            List<String> unmet = Demands.unmetBy(settings, spec.tables().values());
+            List<String> unmet = Demands.unmetBy(settings, spec);
             return unmet.isEmpty()
                     ? new Passed(Optional.of(settings.forReader()))
                     : new Failed(

@@ -1,7 +1,7 @@
 package dev.shunt.sources.connector;
 
+import dev.shunt.admin.SourceSpec;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -25,7 +25,6 @@ final class Demands {
             // The worker's own converter cannot be seen, and the next two count only if the connector names one.
             set("value.converter", "org.apache.kafka.connect.json.JsonConverter", "JsonConverter"),
             set("value.converter.replace.null.with.default", "false"),
-            keep("value.converter.schemas.enable", "true"),
             keep("decimal.handling.mode", "precise", "string"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
             keep("snapshot.mode", "initial", "always", "when_needed"),
@@ -36,6 +35,8 @@ final class Demands {
             keep("unavailable.value.placeholder", "__debezium_unavailable_value"),
             keep("topic.delimiter", "."),
             keep("topic.transaction", "transaction"));
+
+    private static final Demand SCHEMAS = keep("value.converter.schemas.enable", "true");
 
     private static final List<Demand> OF_POSTGRES = List.of(
             set("plugin.name", "pgoutput"),
@@ -60,15 +61,19 @@ final class Demands {
 
     private Demands() {}
 
-    /** What must be done to a connector that is to fill these topics. It repeats none of its values. */
-    static List<String> unmetBy(ConnectorSettings settings, Collection<String> topics) {
+    /** What must be done to a connector that is to feed this source. It repeats none of its values. */
+    static List<String> unmetBy(ConnectorSettings settings, SourceSpec source) {
         String kind = settings.get("connector.class").orElse("").replaceAll(".*\\.|Connector$", "");
         boolean isPostgres = kind.equals("Postgres");
         if (!isPostgres && !kind.equals("MySql") && !kind.equals("MariaDb")) {
             return List.of(
                     "make connector.class Debezium's for PostgreSQL, MySQL or MariaDB, as no other can be checked");
         }
-        List<String> toSet = Stream.concat(OF_ALL.stream(), (isPostgres ? OF_POSTGRES : OF_MYSQL).stream())
+        List<String> toSet = Stream.of(
+                        OF_ALL,
+                        isPostgres ? OF_POSTGRES : OF_MYSQL,
+                        ofSchemas(source.kafka().orElseThrow()))
+                .flatMap(List::stream)
                 .filter(demand -> !demand.isMetBy(settings))
                 .map(demand -> demand.setting + "=" + demand.allowed.getFirst())
                 .toList();
@@ -84,11 +89,16 @@ final class Demands {
         if (!toRemove.isEmpty()) {
             unmet.add("remove " + String.join(", ", toRemove));
         }
-        topics.stream()
+        source.tables().values().stream()
                 .sorted()
                 .flatMap(topic -> whyNotFilled(topic, settings, isPostgres ? "schema" : "database").stream())
                 .forEach(unmet::add);
         return unmet;
+    }
+
+    /** A declaration can vouch for the decimals. It cannot for times, whose unit differs from column to column. */
+    private static List<Demand> ofSchemas(SourceSpec.Kafka declared) {
+        return declared.decimals().isPresent() && declared.timestamps().isEmpty() ? List.of() : List.of(SCHEMAS);
     }
 
     /** A topic that the connector does not write would pass for an empty table, or one that never changes. */

@@ -67,7 +67,7 @@ final class FieldDecoder {
         if (type.kind().number() && value.isBigDecimal()) {
             return parse(column, LiteralNumbers.usualText(value.decimalValue()), type);
         }
-        return parse(column, schema.isObject() ? described(value, schema) : undescribed(value, type), type);
+        return parse(column, schema.isObject() ? described(value, schema) : undescribed(column, value, type), type);
     }
 
     /** For a key that is bare text. Digits that spell no date or time are a count, as they are in a value. */
@@ -115,7 +115,7 @@ final class FieldDecoder {
         };
     }
 
-    private String undescribed(JsonNode value, Type type) {
+    private String undescribed(int column, JsonNode value, Type type) {
         Type.Kind kind = type.kind();
         if (kind == Type.Kind.NUMERIC && value.isObject()) {
             return variableDecimal(value);
@@ -123,7 +123,7 @@ final class FieldDecoder {
             require(
                     type.precision() != Type.UNCONSTRAINED,
                     "without a schema, a precise decimal needs the column to have its scale");
-            return decimal(value, type.scale());
+            return decimal(value, target.assumeScale(column, type.scale()));
         } else if (kind == Type.Kind.DATE && value.isNumber()) {
             return date(value);
         } else if ((kind == Type.Kind.TIMESTAMP || kind == Type.Kind.TIMESTAMPTZ || kind == Type.Kind.TIME)

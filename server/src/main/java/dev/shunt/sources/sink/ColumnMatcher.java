@@ -99,7 +99,11 @@ public final class ColumnMatcher {
 
     /** The names that it may have at the origin. */
     List<String> namesOf(String column) {
-        return wanted.get(columns.indexOf(column));
+        return namesOf(columns.indexOf(column));
+    }
+
+    List<String> namesOf(int column) {
+        return wanted.get(column);
     }
 
     /** For fields that need not be all of a row's, such as a key's. It stops the source only if they leave a choice. */

@@ -222,7 +222,9 @@ public record SourceRecord(
     }
 
     InexactColumns inexactColumnsOf(Catalog.Writable table) {
-        return inexactColumns.orElse(Map.of()).getOrDefault(table.store().id().number(), InexactColumns.NONE);
+        InexactColumns noted =
+                inexactColumns.orElse(Map.of()).getOrDefault(table.store().id().number(), InexactColumns.NONE);
+        return wasReset ? noted.withoutAssumedScales() : noted;
     }
 
     SourceRecord currentAt(long millis) {

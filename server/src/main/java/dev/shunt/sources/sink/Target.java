@@ -14,6 +14,7 @@ import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -26,6 +27,8 @@ public final class Target {
     private final Object[] defaults;
     /** See {@link InexactColumns#rounded}. */
     private final Map<String, Integer> rounded = new TreeMap<>();
+    /** See {@link InexactColumns#assumedScales}. */
+    private final Map<String, Integer> assumedScales = new TreeMap<>();
 
     public Target(Catalog.Writable table) {
         this(table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
@@ -46,6 +49,7 @@ public final class Target {
         encoder = new RowEncoder(table);
         defaults =
                 columns().stream().map(column -> column.defaultValue().value()).toArray();
+        before.assumedScales().ifPresent(assumedScales::putAll);
         rounded.putAll(before.rounded());
         rounded.keySet().retainAll(columnNames());
         widenedSince(before).forEach(rounded::remove);
@@ -150,6 +154,21 @@ public final class Target {
         return value;
     }
 
+    /** For a decimal that comes without its scale. If the column's has changed, nothing says whether or when the origin's has. */
+    public int assumeScale(int column, int scale) {
+        for (String there : matcher.namesOf(column)) {
+            int before = assumedScales.computeIfAbsent(there, _ -> scale);
+            if (before != scale) {
+                throw Halt.stopped(
+                        ("the decimals for column %s of %s come without their scale, which was taken to be %d and"
+                                        + " is now %d here; change it back, or have them sent with schemas, or run shunt"
+                                        + " reset-source if all the topic's records have the new scale")
+                                .formatted(columns().get(column).name(), name(), before, scale));
+            }
+        }
+        return scale;
+    }
+
     /** For rows of which it is not known. It leaves out texts, which can have lost only spaces, and are often widened. */
     public void assumeRounded() {
         for (ColumnDefinition column : columns()) {
@@ -161,7 +180,10 @@ public final class Target {
     }
 
     InexactColumns inexactColumns() {
-        return new InexactColumns(new TreeMap<>(rounded), Set.of());
+        return new InexactColumns(
+                new TreeMap<>(rounded),
+                Set.of(),
+                Optional.<Map<String, Integer>>of(new TreeMap<>(assumedScales)).filter(scales -> !scales.isEmpty()));
     }
 
     /** The columns that would now keep more of the values that they had rounded. */

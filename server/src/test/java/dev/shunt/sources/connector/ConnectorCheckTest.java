@@ -7,6 +7,7 @@ import dev.shunt.admin.SourceSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,8 @@ class ConnectorCheckTest {
 
     @TempDir
     private Path folder;
+
+    private final Map<String, String> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -72,6 +75,15 @@ class ConnectorCheckTest {
     }
 
     @Test
+    void aDeclarationCanStandInForTheSchemasOfDecimalsButNotOfTimes() throws IOException {
+        String bare = FAITHFUL + "value.converter.schemas.enable=false";
+        kafka.put("decimals", "precise");
+        assertThat(check("c.properties", bare)).isInstanceOf(ConnectorCheck.Passed.class);
+        kafka.put("timestamps", "micros");
+        assertThat(check("c.properties", bare)).isInstanceOf(ConnectorCheck.Failed.class);
+    }
+
+    @Test
     void aFileThatCannotBeParsedIsNotQuoted() throws IOException {
         assertThat(check("c.json", "{\"database.password\": sesame}"))
                 .isInstanceOfSatisfying(
@@ -81,11 +93,9 @@ class ConnectorCheckTest {
     }
 
     private ConnectorCheck check(String file, String text) throws IOException {
-        String path = Files.writeString(folder.resolve(file), text).toString();
+        kafka.put("connector", Files.writeString(folder.resolve(file), text).toString());
         return ConnectorCheck.of(Json.read(
-                Json.write(Map.of(
-                        "tables", Map.of("orders", "shop.eu.public.orders"),
-                        "kafka", Map.of("brokers", "", "format", "debezium", "connector", path))),
+                Json.write(Map.of("tables", Map.of("orders", "shop.eu.public.orders"), "kafka", kafka)),
                 SourceSpec.class));
     }
 }

@@ -112,6 +112,22 @@ class SinkTest {
     }
 
     @Test
+    void aScaleThatWasAssumedChangesOnlyWithAReset() {
+        Sink sink = claim(register.read("feed"));
+        sink.target("counts").assumeScale(1, 2);
+        sink.commit(1);
+
+        assertThat(claim(register.read("feed")).target("counts").assumeScale(1, 2))
+                .isEqualTo(2);
+        assertThatThrownBy(() -> claim(register.read("feed")).target("counts").assumeScale(1, 4))
+                .hasMessageContaining("was taken to be 2 and is now 4");
+
+        register.update("feed", record -> record.map(SourceRecord::reset));
+        assertThat(claim(register.read("feed")).target("counts").assumeScale(1, 4))
+                .isEqualTo(4);
+    }
+
+    @Test
     void aRestoredSourceKnowsWhichColumnsItHadRead() {
         Sink sink = claim(register.read("feed"));
         int id = sink.target("counts").id();
@@ -121,7 +137,7 @@ class SinkTest {
         assertThat(wider.addedColumns(wider.target("counts"))).containsExactly("added");
         assertThatThrownBy(
                         () -> restoreInto(TABLE.replace("amount", "total"), id).target("counts"))
-                .hasMessageContaining("was renamed");
+                .hasMessageContaining("came from amount");
     }
 
     private Sink restoreInto(String table, int formerId) {
