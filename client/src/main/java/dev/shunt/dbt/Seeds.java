@@ -61,10 +61,25 @@ final class Seeds {
                 .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.SKIP_EMPTY_LINES)
                 .readValues(GraphFolder.textOf(file).replaceFirst("^\uFEFF", ""))) {
             List<List<String>> lines = reader.readAll();
-            if (lines.stream().map(List::size).distinct().count() != 1) {
-                throw new IOException(file + " needs a header, and as many fields on every line.");
-            }
+            requireRectangular(lines, file, schema.getColumnSeparator());
             return lines;
+        }
+    }
+
+    private static void requireRectangular(List<List<String>> lines, Path file, char delimiter) throws IOException {
+        if (lines.isEmpty()) {
+            throw new IOException(file + " is empty, and needs a header.");
+        }
+        List<String> header = lines.getFirst();
+        if (header.size() == 1 && delimiter == ',' && header.getFirst().matches(".*[;\t].*")) {
+            throw new IOException(
+                    file + " has semicolons or tabs in its header, and no comma. Set the seed's delimiter.");
+        }
+        for (int row = 1; row < lines.size(); row++) {
+            if (lines.get(row).size() != header.size()) {
+                throw new IOException("%s: row %d has %d fields, and the header %d. The header must be the first line."
+                        .formatted(file, row, lines.get(row).size(), header.size()));
+            }
         }
     }
 

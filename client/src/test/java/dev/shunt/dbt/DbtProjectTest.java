@@ -153,6 +153,15 @@ class DbtProjectTest {
     }
 
     @Test
+    void aSeedOfAnotherShapeIsRefusedWithTheCause() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "code;country\nDE;Germany\n");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("countries.csv", "delimiter");
+
+        Files.writeString(project.resolve("seeds/countries.csv"), "code,country\nDE,Germany\nKR,Korea, South\n");
+        assertThatThrownBy(() -> graph("")).hasMessageContaining("row 2 has 3 fields, and the header 2");
+    }
+
+    @Test
     void anErrorHasTheModelsFileAndLine() {
         model("stg_orders")
                 .put(

@@ -98,6 +98,8 @@ class CopyTest {
                 arguments("FROM STDIN", "1\ta\t1\r2\tb\t2"),
                 arguments("FROM STDIN", "1\ta\t1\r2\tb\t2\n"),
                 arguments("FROM STDIN (ENCODING 'klingon')", ""),
+                arguments("FROM STDIN (FORMAT csv, HEADER match)", "id,\"name\",qty\n1,a,2\n"),
+                arguments("FROM STDIN (FORMAT csv, HEADER match)", "qty,name,id\n1,a,2\n"),
                 arguments("(id, id) FROM STDIN", ""),
                 arguments("(nope) FROM STDIN", ""),
                 arguments("FROM STDIN (QUOTE '\"')", ""),
@@ -165,6 +167,13 @@ class CopyTest {
         String saved = unload(shunt, "COPY (SELECT name, 3 FROM item WHERE id = 2) TO STDOUT CSV");
         load(shunt, "(name, id) FROM STDIN CSV", saved);
         assertThat(rows(shunt, "SELECT name FROM item WHERE id = 3")).isEqualTo("\uFEFFb");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1;a;1, DELIMITER", "'', The line is empty"})
+    void anErrorNamesHowTheFileWasSaved(String line, String hint) {
+        assertThatThrownBy(() -> copies(shunt).copyIn("COPY item FROM STDIN CSV", new StringReader(line + "\n")))
+                .hasMessageContaining(hint);
     }
 
     @Test

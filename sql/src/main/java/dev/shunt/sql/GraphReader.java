@@ -177,7 +177,7 @@ public final class GraphReader {
             for (Definition definition : definitions) {
                 var declaration = new Declaration(file, definition);
                 if (definition instanceof Definition.Faulty faulty) {
-                    errors.add(declaration, faulty.error());
+                    errors.add(declaration, explained(faulty.error(), file.text()));
                 }
                 if (!declaration.name().isEmpty()) {
                     declarations.add(declaration);
@@ -186,6 +186,18 @@ public final class GraphReader {
         }
         parsedByText = stillParsed;
         return declarations;
+    }
+
+    /** Text from a web page or a chat often has spaces that only look like one. As in PostgreSQL, they are part of a name. */
+    private static SourceError explained(SourceError error, String text) {
+        int lineStart = text.lastIndexOf('\n', error.offset() - 1) + 1;
+        int space = text.indexOf('\u00A0', lineStart);
+        return space < 0 || text.lastIndexOf('\n', space) >= lineStart
+                ? error
+                : new SourceError(
+                        error.offset(),
+                        error.state(),
+                        error.getMessage() + "; the line has a no-break space (U+00A0), which is no space in SQL");
     }
 
     /** The definitions bound so far. */

@@ -103,6 +103,12 @@ class GraphReaderTest {
     }
 
     @Test
+    void namesANoBreakSpace() {
+        assertThatThrownBy(() -> read("CREATE VIEW v AS SELECT\u00A0id FROM orders"))
+                .hasMessageContaining("no-break space");
+    }
+
+    @Test
     void namesTheViewsOfACycleAndNoOthers() {
         assertThatThrownBy(() -> read("""
                         CREATE MATERIALIZED VIEW entry AS TABLE a;

@@ -1,5 +1,7 @@
 package dev.shunt.session.copy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -16,6 +18,7 @@ import dev.shunt.value.ValueText;
 import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -108,18 +111,17 @@ public final class CopyLoader {
                         transaction.write(encoder.upsert(row));
                     }
                     rows++;
+                } else if (format.matchesHeader()) {
+                    matchHeader(lines);
                 }
             }
         } catch (SqlException e) {
             String column =
                     current == null ? "" : ", column " + current.column().name();
-            String hint = e.state() == SqlState.INVALID_ENCODING
-                    ? ". Name the data's encoding, as in COPY ... (ENCODING 'WIN1252')"
-                    : "";
             throw new SqlException(
                     e.state(),
                     "COPY " + table.definition().name() + ", line " + lineNumber + column + ": " + e.getMessage()
-                            + hint);
+                            + hint(e, lines));
         }
         return rows;
     }
@@ -128,6 +130,36 @@ public final class CopyLoader {
         return type.precision() == Type.UNCONSTRAINED
                 ? value
                 : ValueText.parse(ValueText.format(value, zone), type, zone);
+    }
+
+    private void matchHeader(LineReader lines) {
+        var found = new ArrayList<String>();
+        for (fields.startOn(lines); fields.hasNext(); ) {
+            found.add(fields.next());
+        }
+        List<String> expected =
+                Stream.of(targets).map(target -> target.column().name()).toList();
+        if (!found.equals(expected)) {
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT, "the header has the columns " + found + ", and COPY " + expected);
+        }
+    }
+
+    /** For the mistakes that come of how a file was saved. */
+    private String hint(SqlException error, LineReader lines) {
+        if (error.state() == SqlState.INVALID_ENCODING) {
+            return ". Name the data's encoding, as in COPY ... (ENCODING 'WIN1252')";
+        }
+        if (current == null || targets.length == 1) {
+            return "";
+        }
+        String line = new String(lines.buffer(), lines.start(), lines.end() - lines.start(), ISO_8859_1);
+        if (line.isBlank()) {
+            return ". The line is empty";
+        }
+        return line.indexOf(format.delimiter()) < 0
+                ? ". The line lacks the delimiter; name another as in COPY ... (FORMAT csv, DELIMITER ';')"
+                : "";
     }
 
     private void readRow(LineReader lines) {

@@ -10,6 +10,7 @@ public record CopyFormat(
         boolean csv,
         Charset encoding,
         boolean header,
+        boolean matchesHeader,
         char delimiter,
         String nullText,
         char quote,

@@ -125,11 +125,16 @@ final class CopyParser {
                         SqlState.FEATURE_NOT_SUPPORTED, "COPY " + option + " is available only in CSV mode");
             }
         }
+        String header = choice("header", "off", "false", "0", "on", "true", "1", "match");
+        if (header.equals("match") && !loading) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use \"match\" with HEADER in COPY TO");
+        }
         char quote = character("quote", '"');
         return new CopyFormat(
                 csv,
                 encoding,
-                Set.of("on", "true", "1").contains(choice("header", "off", "false", "0", "on", "true", "1")),
+                Set.of("on", "true", "1", "match").contains(header),
+                header.equals("match"),
                 character("delimiter", csv ? ',' : '\t'),
                 options.getOrDefault("null", csv ? "" : "\\N"),
                 quote,
