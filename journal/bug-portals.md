@@ -33,6 +33,6 @@ It now does so here too. `PortalTest.aSimpleQueryEndsTheUnnamedPortal` and `aSim
 
 ## What is left
 That tester compared 886 random scripts and four drivers with PostgreSQL, and saw no wrong row, but for [a prepared time](bug-prepared-time-changed-its-zone.md).
-These differences remain, and no fix was tried. The first has a test that is expected to fail.
-- Execute and Close do not reach a cursor of `DECLARE`, so asyncpg's `cursor.forward()` gives `34000`. `DECLARE` in a string of several statements needs `BEGIN`.
+Cursors and the named portals of queries have since been given one set of names, in `DeclaredCursors`. These differences remain, and no fix was tried.
+- `MOVE` does not reach the portal of a write with `RETURNING`. `DECLARE` in a string of several statements needs `BEGIN`.
 - A `ROLLBACK` that was bound earlier, and an empty statement, are accepted in an aborted transaction. `CLOSE` ends a `FETCH` that was read in part.
