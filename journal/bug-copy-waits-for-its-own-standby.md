@@ -16,3 +16,5 @@ A later tester saw the same hang before any copy, also in earlier releases: to r
 Clear `synchronous_standby_names`, or cancel the commits that wait.
 
 **Tests.** `SynchronousOriginTest.aCopyDoesNotWaitForWritersThatWaitForTheSource` and `aNewSlotDoesNotWaitForWritersThatWaitForTheSource` are expected to fail.
+
+**Since then** a source [refuses to be the standby](sources-keep-a-contract.md#the-synchronous-standby), and these tests expect that.

@@ -89,7 +89,7 @@ class ConnectorIT {
     }
 
     @Test
-    void aSourceWaitsForItsConnectorAndStopsWhenThatIsChanged() throws IOException {
+    void aSourceWaitsForItsConnectorFallsBehindWithoutItAndStopsWhenThatIsChanged() throws IOException {
         connector = "late";
         origin.execute("INSERT INTO late VALUES (1, 1)");
         assertThat(run("connector = \"%s\"".formatted(connect.addressOf(connector)), "apply", "--yes")
@@ -101,6 +101,10 @@ class ConnectorIT {
         connect.connect(connector, origin, Map.of());
         rig.awaitSame(origin, "TABLE late");
         rig.await("source", State.STREAMING, "");
+
+        connect.stop(connector);
+        rig.awaitRows("SELECT state FROM shunt.freshness WHERE name = 'late'", "source behind");
+        assertThat(rig.status("source").detail()).contains("its connector is not running");
 
         connect.connect(connector, origin, Map.of("skipped.operations", "t"));
         rig.await("source", State.STOPPED, "set skipped.operations=none.");

@@ -67,12 +67,13 @@ public final class KafkaBroker implements AutoCloseable {
                         folder.resolve("server.properties"),
                         SETTINGS.formatted(port, port + 1, folder.resolve("data"), port + 2, LOGIN))
                 .toString();
-        Process format = java("kafka.tools.StorageTool", "format", "-c", settings, "--cluster-id=" + Uuid.randomUuid());
+        Process format = ServerJvm.start(
+                folder, "kafka.tools.StorageTool", "format", "-c", settings, "--cluster-id=" + Uuid.randomUuid());
         if (format.onExit().join().exitValue() != 0) {
             throw new IOException(
                     "Kafka's folder was not formatted: " + Files.readString(folder.resolve("log"), UTF_8));
         }
-        process = java("kafka.Kafka", settings);
+        process = ServerJvm.start(folder, "kafka.Kafka", settings);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
@@ -80,7 +81,8 @@ public final class KafkaBroker implements AutoCloseable {
     void restart() throws IOException {
         process.destroy();
         process.onExit().join();
-        process = java("kafka.Kafka", folder.resolve("server.properties").toString());
+        process = ServerJvm.start(
+                folder, "kafka.Kafka", folder.resolve("server.properties").toString());
     }
 
     public String address() {
@@ -216,21 +218,5 @@ public final class KafkaBroker implements AutoCloseable {
 
     private Admin admin() {
         return Admin.create(Map.of("bootstrap.servers", address()));
-    }
-
-    private Process java(String... arguments) throws IOException {
-        var command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-                "-cp",
-                System.getProperty("java.class.path")));
-        command.addAll(List.of(arguments));
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(folder.resolve("log").toFile())
-                .start();
     }
 }

@@ -21,6 +21,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -50,6 +51,9 @@ final class Runner {
 
     /** The log is told of it only every few seconds. */
     private final Progress progress;
+
+    /** That of the last run. */
+    private volatile Optional<ConnectorWatch> connector = Optional.empty();
 
     private volatile boolean stopped;
 
@@ -87,12 +91,18 @@ final class Runner {
             boolean outdated =
                     record.revision() != revision || !catalog.tables().values().containsAll(last.tables());
             ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
-            long lagMillis = progress.lag(System.currentTimeMillis(), unpublishedFor.toMillis());
+            long millis = System.currentTimeMillis();
+            OptionalLong idleSince = connector
+                    .filter(_ -> now == last)
+                    .map(ConnectorWatch::idleSinceMillis)
+                    .orElse(OptionalLong.empty());
+            long lagMillis =
+                    Math.max(progress.lag(millis, unpublishedFor.toMillis()), millis - idleSince.orElse(millis));
             return new SourceStatus(
                     name,
                     record.spec().kind(),
                     now.state(),
-                    detail(now, record.spec()),
+                    detail(now, record.spec(), idleSince.isPresent()),
                     record.changes(),
                     record.rejected(),
                     now.lag(),
@@ -102,7 +112,10 @@ final class Runner {
         });
     }
 
-    private static String detail(ReaderActivity activity, SourceSpec spec) {
+    private static String detail(ReaderActivity activity, SourceSpec spec, boolean isConnectorIdle) {
+        if (isConnectorIdle) {
+            return activity.detail() + " (its connector is not running)";
+        }
         return spec.kafka().flatMap(SourceSpec.Kafka::follows).isPresent()
                 ? (activity.detail() + " (follows only its topics)").strip()
                 : activity.detail();
@@ -145,8 +158,9 @@ final class Runner {
             return;
         }
         Catalog catalog = database.recentCatalog();
-        try (var _ = ConnectorWatch.start(register, name, record);
+        try (var watch = ConnectorWatch.start(register, name, record);
                 var sink = new Sink(database, register, entry, this::show)) {
+            connector = Optional.of(watch);
             sink.claim();
             read(record, sink);
         } catch (Halt halt) {

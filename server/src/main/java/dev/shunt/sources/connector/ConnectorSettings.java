@@ -5,10 +5,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.value.SqlException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.StringReader;
-import java.net.HttpURLConnection;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,9 +19,6 @@ import java.util.TreeSet;
 
 /** A connector's configuration. It holds passwords, so no value of it, nor any text that was read for it, may reach a message. */
 final class ConnectorSettings {
-    private static final int PATIENCE_MILLIS = 2_000;
-    private static final int MOST_BYTES = 4 << 20;
-
     /** They say where transactions end, and whether a snapshot is whole. */
     private static final List<String> FOR_READER = List.of(
             "connector.class",
@@ -42,20 +36,11 @@ final class ConnectorSettings {
     }
 
     /**
-     * @param connector its address in Kafka Connect, or a file as Connect takes it: properties, or JSON if it is named so
+     * @param connector its address in Kafka Connect, or a file as Connect takes it: JSON, or properties if it is named so
      * @throws Halt that is retrying, if they cannot be had
      */
     static ConnectorSettings of(String connector) {
-        try {
-            if (!connector.startsWith("/")) {
-                return ofJson(ask(connector + "/config"), connector);
-            }
-            try (InputStream file = Files.newInputStream(Path.of(connector))) {
-                return connector.endsWith(".properties") ? ofProperties(text(file)) : ofJson(text(file), connector);
-            }
-        } catch (IOException | IllegalArgumentException e) {
-            throw Halt.retrying("connector %s cannot be checked: %s".formatted(connector, e));
-        }
+        return KafkaConnectApi.of(connector).map(api -> ofJson(api.config())).orElseGet(() -> ofFile(connector));
     }
 
     /** Empty if it is blank. */
@@ -74,42 +59,21 @@ final class ConnectorSettings {
         return new TreeSet<>(values.keySet());
     }
 
-    private static String ask(String address) throws IOException {
-        var connection = (HttpURLConnection) URI.create(address).toURL().openConnection();
-        connection.setConnectTimeout(PATIENCE_MILLIS);
-        connection.setReadTimeout(PATIENCE_MILLIS);
-        connection.setInstanceFollowRedirects(false);
-        connection.setRequestProperty("Accept", "application/json");
+    private static ConnectorSettings ofFile(String file) {
         try {
-            int status = connection.getResponseCode();
-            if (status != HttpURLConnection.HTTP_OK) {
-                throw Halt.retrying(
-                        status == HttpURLConnection.HTTP_NOT_FOUND
-                                ? "Kafka Connect has no %s; create the connector".formatted(address)
-                                : ("Kafka Connect answers %s with status %d; if it needs a login, set connector to a file"
-                                                + " with the configuration")
-                                        .formatted(address, status));
-            }
-            return text(connection.getInputStream());
-        } finally {
-            connection.disconnect();
+            String text =
+                    new String(Files.readAllBytes(Path.of(file)), StandardCharsets.UTF_8).replaceFirst("^\uFEFF", "");
+            return file.endsWith(".properties") ? ofProperties(text) : ofJson(Json.read(text, JsonNode.class));
+        } catch (IOException | IllegalArgumentException e) {
+            throw Halt.retrying("the coordinator cannot read the connector's file: " + e);
+        } catch (SqlException _) {
+            throw Halt.retrying(
+                    "the connector's file %s is not JSON, and its name does not end in .properties".formatted(file));
         }
-    }
-
-    private static String text(InputStream bytes) throws IOException {
-        return new String(bytes.readNBytes(MOST_BYTES), StandardCharsets.UTF_8).replaceFirst("^\uFEFF", "");
     }
 
     /** The settings alone, or under {@code config} as when a connector is created. */
-    private static ConnectorSettings ofJson(String text, String connector) {
-        JsonNode whole;
-        try {
-            whole = Json.read(text, JsonNode.class);
-        } catch (SqlException _) {
-            throw Halt.retrying(
-                    "connector %s cannot be checked: it is not JSON, nor a file whose name ends in .properties"
-                            .formatted(connector));
-        }
+    private static ConnectorSettings ofJson(JsonNode whole) {
         var values = new TreeMap<String, String>();
         (whole.has("config") ? whole.get("config") : whole)
                 .properties().stream()

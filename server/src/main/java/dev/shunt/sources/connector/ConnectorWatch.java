@@ -8,6 +8,7 @@ import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Checks a source's connector before a run, and now and then during it. The log keeps the last verdict, so a source that has passed
@@ -20,6 +21,7 @@ public final class ConnectorWatch implements AutoCloseable {
     private final String source;
     private final SourceSpec spec;
     private final Thread thread;
+    private volatile OptionalLong idleSinceMillis = OptionalLong.empty();
 
     private ConnectorWatch(Register register, String source, SourceSpec spec) {
         this.register = register;
@@ -54,6 +56,11 @@ public final class ConnectorWatch implements AutoCloseable {
         return watch;
     }
 
+    /** Since when the connector has been seen to send nothing. Its topics then say nothing of how far its database has moved on. */
+    public OptionalLong idleSinceMillis() {
+        return idleSinceMillis;
+    }
+
     @Override
     public void close() {
         thread.interrupt();
@@ -62,12 +69,23 @@ public final class ConnectorWatch implements AutoCloseable {
     private void watch() {
         try {
             while (true) {
+                noteWhetherIdle();
                 Thread.sleep(EVERY);
                 checkAgain();
             }
         } catch (InterruptedException _) {
             // The run has ended.
         }
+    }
+
+    private void noteWhetherIdle() {
+        long now = System.currentTimeMillis();
+        boolean isIdle = spec.kafka()
+                .flatMap(SourceSpec.Kafka::connector)
+                .flatMap(KafkaConnectApi::of)
+                .filter(KafkaConnectApi::isIdle)
+                .isPresent();
+        idleSinceMillis = isIdle ? OptionalLong.of(idleSinceMillis.orElse(now)) : OptionalLong.empty();
     }
 
     private void checkAgain() {
