@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.log.raft.LogMessages;
-import dev.shunt.log.trust.Floor;
 import dev.shunt.log.trust.LogReport;
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.testing.Switchboard;
@@ -71,12 +70,6 @@ final class LogRig implements AutoCloseable {
 
     RatisLog log(int node) {
         return running.get(node).log();
-    }
-
-    CompletableFuture<Void> vouchAsAnEarlierReleaseDid(int node) {
-        Floor floor =
-                Floor.assuming(stalemateSeenBy(node).orElseThrow().survivors().values());
-        return running.get(node).transport().call(new NodeId(node), LogMessages.VOUCH, floor);
     }
 
     /** For the very survivors that were seen, as an operator does. A second survey may miss one that is slow to answer. */

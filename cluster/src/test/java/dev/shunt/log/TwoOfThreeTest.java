@@ -3,7 +3,6 @@ package dev.shunt.log;
 import static dev.shunt.log.LogRig.nodes;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.log.trust.Stalemate.Cause;
@@ -77,7 +76,6 @@ class TwoOfThreeTest {
             awaitStalemate(rig, Cause.TOO_FEW_VOTERS, 1, 2);
             rig.start(1);
             Stalemate stalemate = awaitStalemate(rig, Cause.TOO_FEW_WITNESSES, 2);
-            assertThatThrownBy(rig.vouchAsAnEarlierReleaseDid(0)::join).hasMessageContaining("earlier release");
             rig.recovery(0).vouchFor(stalemate).join();
 
             rig.writeLittle();

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,7 +42,8 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
 
         /** For stores whose computation threw this. */
         public static Cause of(Throwable thrown) {
-            return thrown instanceof SqlException error && error.state() == SqlState.LIMIT_EXCEEDED
+            Throwable cause = thrown instanceof Supervision.Abort abort ? abort.getCause() : thrown;
+            return cause instanceof SqlException error && error.state() == SqlState.LIMIT_EXCEEDED
                     ? VALUE_TOO_LARGE
                     : INTERNAL_ERROR;
         }

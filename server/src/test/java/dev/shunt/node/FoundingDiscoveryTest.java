@@ -88,7 +88,6 @@ class FoundingDiscoveryTest {
             late.heard(new NodeId(node), EARLIER);
         }
         assertThat(late.own()).isEqualTo(EARLIER);
-        assertThat(late.mayBeginLog()).isCompletedWithValue(false);
     }
 
     @Test

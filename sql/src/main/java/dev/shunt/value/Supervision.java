@@ -49,7 +49,7 @@ public final class Supervision {
         private final SqlException error;
 
         public Abort(SqlException error) {
-            super(error.getMessage(), null, false, false);
+            super(error.getMessage(), error, false, false);
             this.error = error;
         }
     }
