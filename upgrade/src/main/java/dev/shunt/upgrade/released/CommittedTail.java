@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * transaction, and has all of a large load that was under way. Of several writes to one key, the last counts.
  *
  * @param tables the stores of the live tables. Writes to any other, such as a table that was dropped since, are left out
- * @param end a commit point that no client has been told of a later one than
+ * @param end the last commit point that was given out
  */
 public record CommittedTail(List<Run> runs, Set<Integer> tables, long end) {
     /** Some writes that lie together. */

@@ -30,6 +30,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 
 /**
@@ -43,7 +44,8 @@ final class OldDatabase implements AutoCloseable {
     private static final Pattern DATABASE = Pattern.compile("db-(\\d{1,18})");
     private static final Pattern STAGED =
             Pattern.compile("g(\\d{1,18})n(\\d{1,18})-after-g(\\d{1,18})n(\\d{1,18})-(\\p{XDigit}{8})\\.staged");
-    private static final Pattern DATABASE_FILE = Pattern.compile("(\\d+\\.sst)|CURRENT|MANIFEST-\\d+");
+    private static final Pattern TABLE_FILE = Pattern.compile("\\d+\\.sst");
+    private static final Pattern FILE_LIST = Pattern.compile("CURRENT|MANIFEST-\\d+");
     private static final Pattern ANY_FILE = Pattern.compile(".*");
 
     /** RocksDB would otherwise keep every file open, with its index in memory. */
@@ -117,7 +119,7 @@ final class OldDatabase implements AutoCloseable {
             Map.Entry<Path, Matcher> file = byName.remove(step);
             if (file == null) {
                 throw new UnreadableFolderException(
-                        Reason.NOT_HELD,
+                        wanted.precedes(checkpoint) ? Reason.AHEAD : Reason.NOT_HELD,
                         replica,
                         "is at checkpoint %d of generation %d, and does not hold checkpoint %d of generation %d"
                                 .formatted(
@@ -149,14 +151,11 @@ final class OldDatabase implements AutoCloseable {
      */
     private void ingestInto(Path folder, List<Path> staged) throws IOException, RocksDBException {
         copy = Optional.of(folder);
-        for (Map.Entry<Path, Matcher> file :
-                OldFiles.list(source, DATABASE_FILE).entrySet()) {
-            Path name = folder.resolve(file.getKey().getFileName());
-            if (file.getValue().group(1) == null) {
-                Files.copy(file.getKey(), name);
-            } else {
-                Files.createSymbolicLink(name, file.getKey().toAbsolutePath());
-            }
+        for (Path file : OldFiles.list(source, FILE_LIST).keySet()) {
+            Files.copy(file, folder.resolve(file.getFileName()));
+        }
+        for (Path file : OldFiles.list(source, TABLE_FILE).keySet()) {
+            Files.createSymbolicLink(folder.resolve(file.getFileName()), file.toAbsolutePath());
         }
         closeDatabase();
         database = RocksDB.open(options.setCreateIfMissing(true), folder.toString());
@@ -308,11 +307,20 @@ final class OldDatabase implements AutoCloseable {
         return UnreadableFolderException.damaged(source, how);
     }
 
-    /** RocksDB's message has the name of the file. Only a lack of room for the copy says nothing against the old ones. */
-    private IOException failure(RocksDBException cause) {
-        return cause.getStatus() != null && cause.getStatus().getSubCode() == Status.SubCode.NoSpace
-                ? new IOException("Cannot read " + source + ": " + cause.getMessage(), cause)
-                : UnreadableFolderException.damaged(source, cause);
+    /** A lack of room for the copy says nothing against the old files. RocksDB may blame the wrong one, so each is read alone. */
+    private IOException failure(RocksDBException cause) throws IOException {
+        if (cause.getStatus() != null && cause.getStatus().getSubCode() == Status.SubCode.NoSpace) {
+            return new IOException("Cannot read " + source + ": " + cause.getMessage(), cause);
+        }
+        for (Path file : OldFiles.list(source, TABLE_FILE).keySet()) {
+            try (var reader = new SstFileReader(options)) {
+                reader.open(file.toString());
+                reader.verifyChecksum();
+            } catch (RocksDBException own) {
+                return UnreadableFolderException.damaged(file, own);
+            }
+        }
+        return UnreadableFolderException.damaged(source, cause);
     }
 
     private void closeDatabase() {

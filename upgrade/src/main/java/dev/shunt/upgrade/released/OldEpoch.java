@@ -26,8 +26,10 @@ record OldEpoch(
 
     record Stopped(Set<String> views) {}
 
-    /** Stores that are no longer kept fresh. */
-    record Group(Set<Integer> stores, Optional<Stopped> freeze) {}
+    /** Stores that are no longer kept fresh. Under any other cause than {@link #CATCHING_UP}, their views have failed. */
+    record Group(Set<Integer> stores, String cause, Optional<Stopped> freeze) {
+        static final String CATCHING_UP = "HEAVY_WRITE";
+    }
 
     /** One that ended in the middle of a large load. The {@code unfinished} stores are read from their twins, if they have any. */
     record WithinLoad(OldEpoch publication, List<Integer> unfinished, Optional<Map<Integer, Integer>> twins) {

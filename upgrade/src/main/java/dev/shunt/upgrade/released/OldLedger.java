@@ -111,6 +111,7 @@ final class OldLedger {
                 new ReleasedHistory(journal.history(), timeline.steps()),
                 journal.unfinished(),
                 semantics,
+                setAside.failedViewsIn(journal.live()),
                 writes.sources(),
                 writes.tail(live.tables().stream()
                         .map(ReleasedTable::store)
@@ -184,10 +185,10 @@ final class OldLedger {
             case OldStep.RollBack rollBack -> journal.rollBack(rollBack);
             case OldStep.Release release -> journal.release(release.version());
             case OldStep.SetAsideStores stop -> {
-                boolean mayFreeze = stop.cause().equals("HEAVY_WRITE")
+                boolean mayFreeze = stop.cause().equals(OldEpoch.Group.CATCHING_UP)
                         && interim.isEmpty()
                         && published.point() >= checkpoint.point();
-                int images = setAside.add(stop.stores(), journal, mayFreeze, isAtLevel(LEVEL_WITH_TWINS));
+                int images = setAside.add(stop, journal, mayFreeze, isAtLevel(LEVEL_WITH_TWINS));
                 journal.takeNumbers(1 + images);
                 generation++;
                 yield true;
@@ -303,7 +304,8 @@ final class OldLedger {
             generation++;
             List<Integer> stopped = running.stoppedIn(journal.live().dataflow());
             if (!stopped.isEmpty()) {
-                var _ = setAside.add(stopped, journal, /* mayFreeze= */ false, /* freezesClock= */ false);
+                var step = new OldStep.SetAsideStores(stopped, OldEpoch.Group.CATCHING_UP);
+                var _ = setAside.add(step, journal, /* mayFreeze= */ false, /* freezesClock= */ false);
             }
         });
         return requeued.isPresent();

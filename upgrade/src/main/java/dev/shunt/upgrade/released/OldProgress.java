@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** How far a migration's backfills had come at a checkpoint. {@code undoing} if they bring back what a rebuild stopped. */
@@ -15,18 +16,30 @@ record OldProgress(
         Map<Integer, Long> rowsScannedByFill,
         Map<Integer, Long> rowsRescannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
-        Map<Integer, Long> diskBytesByNode) {
+        Map<Integer, Long> diskBytesByNode,
+        Optional<Map<Scanned, Long>> rowsReachedByScan) {
+
+    record Scanned(int fill, int store) {}
 
     static OldProgress none(long migration) {
-        return new OldProgress(migration, false, false, Map.of(), Map.of(), Map.of(), Map.of());
+        return new OldProgress(migration, false, false, Map.of(), Map.of(), Map.of(), Map.of(), Optional.empty());
     }
 
     OldProgress turnedBack() {
         return new OldProgress(
-                migration, true, false, rowsScannedByFill, rowsRescannedByFill, rowsWrittenByStore, diskBytesByNode);
+                migration,
+                true,
+                false,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytesByNode,
+                Optional.empty());
     }
 
     OldProgress then(OldProgress later) {
+        var reached = new HashMap<>(rowsReachedByScan.orElse(Map.of()));
+        later.rowsReachedByScan.ifPresent(scans -> scans.forEach((scan, rows) -> reached.merge(scan, rows, Math::max)));
         return new OldProgress(
                 migration,
                 undoing,
@@ -34,7 +47,8 @@ record OldProgress(
                 sum(rowsScannedByFill, later.rowsScannedByFill),
                 sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
-                sum(diskBytesByNode, later.diskBytesByNode));
+                sum(diskBytesByNode, later.diskBytesByNode),
+                reached.isEmpty() ? Optional.empty() : Optional.of(reached));
     }
 
     /** On the fullest node. */

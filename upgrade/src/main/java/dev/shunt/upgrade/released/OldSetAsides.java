@@ -5,15 +5,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * The groups of stores that were no longer kept fresh. They matter here only since a new group took a number for each store that was
+ * The groups of stores that were no longer kept fresh. They decide which steps took effect, as a new group took a number for each store that was
  * forked for its views, and a plan that was made before those were taken is void.
  */
 record OldSetAsides(List<OldEpoch.Group> all) {
     /** Adds a group, in place of those that it overlaps, and says how many stores were forked for it. */
-    int add(List<Integer> stores, OldJournal journal, boolean mayFreeze, boolean freezesClock) {
+    int add(OldStep.SetAsideStores step, OldJournal journal, boolean mayFreeze, boolean freezesClock) {
+        List<Integer> stores = step.stores();
         var roots = new HashSet<>(stores);
         List<OldEpoch.Group> replaced = all.stream()
                 .filter(group -> !Collections.disjoint(group.stores(), stores))
@@ -26,7 +28,7 @@ record OldSetAsides(List<OldEpoch.Group> all) {
                 && journal.inTransition()
                         .noneMatch(running -> running.standstill().isPresent());
         int images = freezes ? imagesFor(added, journal.live(), freezesClock) : 0;
-        all.add(new OldEpoch.Group(added, Optional.empty()));
+        all.add(new OldEpoch.Group(added, step.cause(), Optional.empty()));
         return images;
     }
 
@@ -46,6 +48,18 @@ record OldSetAsides(List<OldEpoch.Group> all) {
         }
         images.removeAll(added);
         return images.size();
+    }
+
+    Set<String> failedViewsIn(OldVersion live) {
+        var failed = new TreeSet<String>();
+        all.stream()
+                .filter(group -> !group.cause().equals(OldEpoch.Group.CATCHING_UP))
+                .forEach(group -> live.catalog().relations().forEach((name, view) -> {
+                    if (view.readsAny(group.stores())) {
+                        failed.add(name);
+                    }
+                }));
+        return failed;
     }
 
     /** A group ends when a migration has replaced or dropped all its stores. */

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The folder of one node of a released build. Nothing may write to it while it is read, so the caller holds its lock. */
@@ -117,18 +116,12 @@ public final class ReleasedFolder {
     /** Verifies the whole log. Damage to it is no failure here, but part of the answer. */
     public FolderSummary summary() throws IOException {
         Optional<OldLog> log = OldLog.in(path.resolve("log"));
-        Set<Integer> members = new TreeSet<>(shape().map(shape -> shape.nodes(state ->
-                        state == ReleasedState.Membership.MEMBER || state == ReleasedState.Membership.DRAINING))
-                .orElseGet(() -> IntStream.range(0, owner.founders()).boxed().toList()));
-        var summary = new FolderSummary(
+        boolean wasNamedAtBirth = founding.stream().anyMatch(token -> !token.startsWith("late-"));
+        return new FolderSummary(
                 owner,
                 founding,
-                Optional.empty(),
-                members,
+                wasNamedAtBirth ? Optional.empty() : graphId(log),
                 log.isPresent() ? Optional.of(log.get().summary()) : Optional.empty());
-        return summary.wasNamedAtBirth()
-                ? summary
-                : new FolderSummary(owner, founding, graphId(log), members, summary.log());
     }
 
     /** The end of a log may never be committed. But a swap is logged only once the entry that drew the id has been. */
@@ -144,7 +137,7 @@ public final class ReleasedFolder {
         return OldFiles.checkedLine(path.resolve("graph"));
     }
 
-    /** Applies all of this node's log by the old rules. The result counts only if {@link LogChoice} has chosen this node. */
+    /** Applies all of this node's log by the old rules. That is right only for the newest log among a majority of the voters, as a leader with it would have committed all of it. */
     public ReleasedState replay() throws IOException {
         Path folder = path.resolve("log");
         return OldLog.in(folder)
@@ -169,8 +162,8 @@ public final class ReleasedFolder {
     /**
      * A shard's files, which may be behind or damaged.
      *
-     * @param doubted whether the old build had put them apart, as nothing showed whose they are. They then count as a folder of
-     *     {@linkplain FolderSummary.Kinship#UNKNOWN unknown} kinship does, whatever this one's is
+     * @param doubted whether the old build had put them apart, as nothing showed whose they are. They then count only
+     *     if their {@linkplain ReleasedReplica#digest digest} agrees with another node's
      */
     public record ShardCopy(int shard, boolean doubted) {}
 

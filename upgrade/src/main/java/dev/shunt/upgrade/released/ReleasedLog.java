@@ -1,6 +1,5 @@
 package dev.shunt.upgrade.released;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,20 +11,10 @@ import java.util.Set;
  * @param damage present if the old build would have distrusted the disk, as it has lost entries or a vote. It names the file
  */
 public record ReleasedLog(long term, Position last, Voters voters, Optional<String> damage) {
-    /** Greater is more up to date, as Raft defines it. */
-    public record Position(long term, long index) implements Comparable<Position> {
+    public record Position(long term, long index) {
         static final Position EMPTY = new Position(0, -1);
-
-        @Override
-        public int compareTo(Position other) {
-            return term == other.term ? Long.compare(index, other.index) : Long.compare(term, other.term);
-        }
     }
 
     /** {@code previous} is empty unless the voters are being moved, when a decision needs a majority of both sets. */
-    public record Voters(Set<Integer> current, Set<Integer> previous) {
-        List<Set<Integer>> groups() {
-            return previous.isEmpty() ? List.of(current) : List.of(current, previous);
-        }
-    }
+    public record Voters(Set<Integer> current, Set<Integer> previous) {}
 }

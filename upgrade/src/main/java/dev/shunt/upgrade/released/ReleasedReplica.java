@@ -47,7 +47,7 @@ public final class ReleasedReplica implements AutoCloseable {
             directory = database.scan(~(3 * table.store()), new byte[0]);
         }
 
-        /** Null at the end. It is never a deletion, and {@link ReleasedTable#columnsOf} reads its slots. */
+        /** Null at the end. It is never a deletion, and has only the slots that there were when it was written. */
         public CommittedTail.RowWrite next() throws IOException {
             while (!block.hasNext()) {
                 Map.Entry<byte[], byte[]> listing = directory.next();

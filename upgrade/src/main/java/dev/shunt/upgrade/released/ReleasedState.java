@@ -3,6 +3,7 @@ package dev.shunt.upgrade.released;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
  * @param firstFreeNumber no store, accumulator or backfill has had this number, or a higher one
  * @param unfinished those that had begun, in that order, and then the queue
  * @param semantics what the live views were planned and computed by; absent for {@code 40f579d} and at feature level 1
+ * @param failedViews the live views that were set aside as too large or for an error, and all that read them
  * @param sources as of the tail's end, by name
  */
 public record ReleasedState(
@@ -34,6 +36,7 @@ public record ReleasedState(
         ReleasedHistory history,
         List<UnfinishedMigration> unfinished,
         Optional<PlannedBy> semantics,
+        Set<String> failedViews,
         List<SourcePosition> sources,
         CommittedTail tail) {
 
@@ -71,6 +74,10 @@ public record ReleasedState(
     public record CheckpointName(long generation, long number) {
         /** The empty state. */
         public static final CheckpointName ORIGIN = new CheckpointName(0, 0);
+
+        boolean precedes(CheckpointName other) {
+            return generation == other.generation ? number < other.number : generation < other.generation;
+        }
     }
 
     /** The state of all shards after the writes up to a commit point. */

@@ -13,7 +13,9 @@ public final class UnreadableFolderException extends IOException {
         /** The folder is not in disk format 5. */
         OTHER_FORMAT,
         /** The folder has no such log, or no replica at that checkpoint. */
-        NOT_HELD
+        NOT_HELD,
+        /** The replica has installed a later checkpoint, which it does only once that is committed. So the chosen log is too old. */
+        AHEAD
     }
 
     private final Reason reason;

@@ -1,9 +1,9 @@
 /**
  * Reads the folder of a node of {@code 40f579d} or {@code 3e0d3305}, which is disk format 5, and never writes to it.
  *
- * <p>Start at {@link dev.shunt.upgrade.released.ReleasedFolder}. Each node gives its summary, {@link
- * dev.shunt.upgrade.released.LogChoice} picks one log from those, and a replay of that log gives a {@link
- * dev.shunt.upgrade.released.ReleasedState}. A table's rows are those of one replica of each shard at the state's checkpoint,
+ * <p>Start at {@link dev.shunt.upgrade.released.ReleasedFolder}. The nodes compare their summaries to pick one
+ * log, and a replay of that gives a {@link dev.shunt.upgrade.released.ReleasedState}.
+ * A table's rows are those of one replica of each shard at the state's checkpoint,
  * with the state's tail applied over them.
  *
  * <p>The package is frozen: it has its own copy of each old layout and rule, so that the live ones can change. Nodes, shards
