@@ -42,8 +42,8 @@ history, texts, fingerprints and set-aside groups; and the tail row by row, at l
 
 | Logs | Entries | Among them | Differences |
 |---|--:|---|--:|
-| The ledger's tests and 19 classes of the seeded simulation | 650,000 | 215 void beginnings, 552 swaps beside another migration, 83 set-asides with forks, 980 releases | 107, all one omission |
-| Seeded simulation again, once that was mended | 450,000 | 195 void beginnings, 82 set-asides with forks | 0 |
+| The ledger's tests and 20 classes of the seeded simulation | 690,000 | 215 void beginnings, 552 swaps beside another migration, 83 set-asides with forks, 980 releases | 107, all one omission |
+| Seeded simulation again, once that was mended | 850,000 | 195 void beginnings, 82 set-asides with forks | 0 |
 | Random writes, loads and reservations, at each level | 1.6 million | 89,000 conflicts, 28,000 recounts, 4,700 reserved loads | 0 |
 
 The omission was how far each scan had reached, which seemed to be of no use. It decides whether a migration's timeline gets a "saved" step. The simulation alone had one recount and 11 reservations,
