@@ -2,7 +2,7 @@
 import os
 import shutil
 import subprocess
-from time import sleep
+from time import sleep, time
 
 import psycopg2
 
@@ -113,7 +113,7 @@ def upgrade(stage):
 
     with stage.fault("stop all nodes, and start the new release", *fleet.members, safety=["P55"], stops=FAMILIES):
         fleet.kill(*fleet.members)
-        fleet.launcher = new_launcher
+        fleet.launcher, stage.record.converted_at_millis = new_launcher, 1000 * time()
         fleet.restart(*fleet.members)
         sleep(stage.chance.uniform(2, 10))
         fleet.kill(*fleet.members)

@@ -20,6 +20,7 @@ class Record:
         self.joined, self.left = {}, {}  # node -> when, for those that were added or drained
         self.feed, self.feed_reads = [], []  # the transactions sent to Kafka, and the reads of their views
         self.accounts, self.attempts = {}, []  # user -> the changes made to it; and what users tried to do
+        self.converted_at_millis = 0  # by the wall clock: the upgrade that converts folders starts unfinished migrations over
         self.exercised = Counter()
         self.began = self.writers_stopped = self.ended = NEVER
         self.stall = self.load = 0  # the checker's own longest pause, and the machine's highest load
