@@ -21,11 +21,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Writes take {{ $value | humanizeDuration }} to appear in views"}
 
+      # A view's lag includes that of its sources, which shunt_lag_seconds does not.
+      - alert: ShuntViewBehind
+        expr: max by (job, view) (shunt_view_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "View {{ $labels.view }} is {{ $value | humanizeDuration }} behind its origin"}
+
       - alert: ShuntViewFailing
-        expr: max by (job) (shunt_failing_checks) > 0
+        expr: max by (job, view) (shunt_view_failed) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "A row makes a view fail"}
+        annotations: {summary: "Every read of view {{ $labels.view }} fails"}
 
       - alert: ShuntDiskFilling
         expr: >

@@ -6,6 +6,7 @@ import dev.shunt.cli.change.ApplyCommand;
 import dev.shunt.cli.change.CancelCommand;
 import dev.shunt.cli.change.PlanCommand;
 import dev.shunt.cli.change.PromoteCommand;
+import dev.shunt.cli.change.RebuildCommand;
 import dev.shunt.cli.change.RevertCommand;
 import dev.shunt.cli.change.WaitCommand;
 import dev.shunt.cli.common.Exit;
@@ -60,7 +61,8 @@ public final class Main {
                     DiffCommand.class,
                     PromoteCommand.class,
                     CancelCommand.class,
-                    RevertCommand.class),
+                    RevertCommand.class,
+                    RebuildCommand.class),
             new Topic(
                     "Look at it",
                     StatusCommand.class,

@@ -61,7 +61,8 @@ class CommandLineIT {
     void aSavedPlanRunsWhatWasSavedAndOnlyFromWhereItWasMade() throws Exception {
         Path graph = cluster.graph(TABLE + SUMS);
         String stale = folder.resolve("stale.plan").toString();
-        assertThat(cluster.shunt("plan", graph.toString(), "--out", stale).exit())
+        assertThat(cluster.shunt("plan", graph.toString(), "--out", stale, "--overwrite")
+                        .exit())
                 .isZero();
         apply(TABLE + "CREATE MATERIALIZED VIEW other AS SELECT id FROM t", Optional.empty());
 
@@ -71,7 +72,7 @@ class CommandLineIT {
         assertThat(admin.subjects().views()).containsExactly("other");
 
         String fresh = folder.resolve("fresh.plan").toString();
-        cluster.shunt("plan", graph.toString(), "--out", fresh);
+        cluster.shunt("plan", graph.toString(), "--out", fresh, "--overwrite");
         Files.writeString(graph.resolve("graph.sql"), TABLE);
         assertThat(cluster.shunt("apply", fresh, "--full-refresh").exit()).isEqualTo(Exit.BAD_INPUT);
         assertThat(cluster.shunt("apply", fresh).exit()).isZero();
@@ -177,7 +178,8 @@ class CommandLineIT {
 
     private static MigrationApi.PlanRequest request(String definitions) {
         return new MigrationApi.PlanRequest(
-                List.of(new SourceFile("graph.sql", definitions)),
-                new PlanOptions(false, false, true, Optional.empty()));
+                        List.of(new SourceFile("graph.sql", definitions)),
+                        new PlanOptions(false, false, true, Optional.empty()))
+                .overwriting(true);
     }
 }

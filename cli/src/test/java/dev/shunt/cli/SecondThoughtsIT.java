@@ -463,8 +463,9 @@ class SecondThoughtsIT {
         return List.of(new SourceFile("graph.sql", sql));
     }
 
+    /** What these tests refuse is refused even to someone who may undo other people's migrations. */
     private static PlanRequest request(String sql, PlanOptions options) {
-        return new PlanRequest(files(sql), options);
+        return new PlanRequest(files(sql), options).overwriting(true);
     }
 
     private static ApplyReply send(PlanRequest request, String author) {

@@ -100,7 +100,7 @@ class TeamIT {
     @AfterEach
     void goBack() {
         admin.status().migrations().reversed().forEach(unfinished -> admin.cancel(unfinished.id()));
-        cluster.apply(GRAPH, "--retain", "0", "--allow-mass-drop", "--allow-data-loss");
+        cluster.apply(GRAPH, "--retain", "0", "--allow-mass-drop", "--allow-data-loss", "--overwrite");
     }
 
     @Test
@@ -120,21 +120,44 @@ class TeamIT {
     }
 
     @Test
-    void aFolderWithoutABaseIsWarnedAndCanGetOneOrBeGivenOne() throws IOException {
+    void aFolderWithoutABaseIsStoppedAndCanGetOneOrBeGivenOne() throws IOException {
         Analyst before = ann.copyWithoutBase("main");
         Analyst ci = ann.copyWithoutBase("ci");
         Analyst carol = ann.copyWithoutBase("carol");
         assertThat(carol.apply("--track").out()).isEqualTo("No changes.\n");
         bob.edit("AS s ", "AS total ").applies();
 
-        assertThat(cluster.shunt("plan", ci.folder.toString()).out())
+        assertThat(cluster.shunt("plan", ci.folder.toString()).exit()).isEqualTo(Exit.REFUSED);
+        assertThat(cluster.shunt("plan", ci.folder.toString(), "--overwrite").out())
                 .containsSubsequence("Warning: This undoes the change to by_b in migration", "by bob");
         ci.edit("n > 1", "n > 2").applies("--base", before.folder.toString());
         carol.edit("AS n ", "AS n, 1 AS one ").applies();
         assertThat(live()).contains("AS total", "n > 2", "AS one");
 
-        ci.applies();
+        assertThat(ci.apply().exit()).isEqualTo(Exit.REFUSED);
+        ci.applies("--overwrite");
         assertThat(live()).contains("n > 2").doesNotContain("AS total", "AS one");
+    }
+
+    @Test
+    void aFreshCheckoutDropsItsAuthorsOwnViewButAColleaguesOnlyWithOverwrite() throws IOException {
+        Analyst checkout = ann.copyWithoutBase("ci");
+        var bobsCheckout = new Analyst("bob", checkout.folder);
+        String added = "CREATE MATERIALIZED VIEW bobs AS SELECT b FROM by_b;\n";
+        String migration = bob.edit(TABLE, TABLE + added).applies();
+
+        Result refused = checkout.apply();
+        assertThat(refused.exit()).isEqualTo(Exit.REFUSED);
+        assertThat(refused.err()).contains("bobs was created in migration " + migration + " by bob", "--overwrite");
+        assertThat(admin.history().migrations().getLast().id()).asString().isEqualTo(migration);
+        assertThat(live()).contains("bobs");
+
+        bobsCheckout.applies();
+        assertThat(live()).doesNotContain("bobs");
+
+        new Analyst("bob", cluster.graph(GRAPH + added)).applies();
+        checkout.applies("--overwrite");
+        assertThat(live()).doesNotContain("bobs");
     }
 
     @Test
@@ -272,13 +295,15 @@ class TeamIT {
 
     @Test
     void droppingMostOfAGraphTakesAFlagAndIsCalledDropping() {
-        cluster.apply(IntStream.range(0, 21)
-                .mapToObj("CREATE MATERIALIZED VIEW v%d AS TABLE t;"::formatted)
-                .collect(Collectors.joining("", TABLE, "")));
+        cluster.apply(
+                IntStream.range(0, 21)
+                        .mapToObj("CREATE MATERIALIZED VIEW v%d AS TABLE t;"::formatted)
+                        .collect(Collectors.joining("", TABLE, "")),
+                "--overwrite");
         var wrongFolder = new Analyst("ann", cluster.graph(TABLE));
 
         assertThat(wrongFolder.apply().err()).contains("would drop 21 of the 21 live views");
-        assertThat(wrongFolder.apply("--allow-mass-drop").out()).contains(": 21 dropped.");
+        assertThat(wrongFolder.apply("--allow-mass-drop", "--overwrite").out()).contains(": 21 dropped.");
     }
 
     private String git(String... arguments) {

@@ -209,7 +209,8 @@ class RebuildIT {
     }
 
     private MigrationReport begin(MigrationApi.PlanRequest plan) {
-        return admin.apply(MigrationApi.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"))
+        return admin.apply(MigrationApi.ApplyRequest.of(
+                        plan, UUID.randomUUID().toString(), System.getProperty("user.name")))
                 .migration()
                 .orElseThrow();
     }

@@ -84,7 +84,8 @@ class ConsoleIT {
     @Test
     void onlyTheConsolesOwnPageCanCancel() throws SQLException {
         // Not the second graph, whose state may have been retained and would need no backfill.
-        long held = cluster.apply(SECOND.replace('5', '6'), "--hold").id();
+        long held =
+                cluster.apply(SECOND.replace('5', '6'), "--hold", "--overwrite").id();
         browser.play("attack", String.valueOf(held));
         String cancel = "{\"migration\": " + held + "}";
         assertThat(web.call("cancel", cancel, "Origin", "http://127.0.0.1:1").statusCode())
@@ -104,7 +105,8 @@ class ConsoleIT {
 
     @Test
     void aMigrationShowsProgressBetweenCheckpointsAndIsPromotedAndReverted() throws SQLException {
-        var applying = CompletableFuture.supplyAsync(() -> cluster.apply(SECOND, "--hold", "--cpu-share", "10%"));
+        var applying = CompletableFuture.supplyAsync(
+                () -> cluster.apply(SECOND, "--hold", "--overwrite", "--cpu-share", "10%"));
         var seen = new ArrayList<MigrationReport>();
         while (!applying.isDone()) {
             vitals().status().migration().ifPresent(seen::add);
@@ -141,7 +143,9 @@ class ConsoleIT {
                 "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*) FROM sale GROUP BY 1");
         write(graph, "marts/top/shops.sql", "CREATE MATERIALIZED VIEW shops AS SELECT shop FROM by_shop");
         write(graph, "other/ids.sql", "CREATE MATERIALIZED VIEW ids AS SELECT id FROM sale");
-        assertThat(cluster.shunt("apply", graph.toString(), "--yes").exit()).isZero();
+        assertThat(cluster.shunt("apply", graph.toString(), "--yes", "--overwrite")
+                        .exit())
+                .isZero();
         write(
                 graph,
                 "marts/by_shop.sql",
@@ -149,8 +153,8 @@ class ConsoleIT {
         cluster.shunt("apply", graph.toString(), "--yes", "--hold", "--author", "ann");
         long held = vitals().lastMigration();
         Files.delete(graph.resolve("marts/top/shops.sql"));
-        var waiting = CompletableFuture.supplyAsync(
-                () -> cluster.shunt("apply", graph.toString(), "--yes", "--author", "bob", "-m", "Nobody reads it"));
+        var waiting = CompletableFuture.supplyAsync(() -> cluster.shunt(
+                "apply", graph.toString(), "--yes", "--author", "bob", "--overwrite", "-m", "Nobody reads it"));
         eventually(() -> assertThat(vitals().status().migrations()).hasSize(2));
 
         try {
@@ -158,7 +162,7 @@ class ConsoleIT {
         } finally {
             cluster.shunt("cancel", String.valueOf(held + 1));
             cluster.shunt("cancel", String.valueOf(held));
-            cluster.apply(FIRST);
+            cluster.apply(FIRST, "--overwrite");
         }
         assertThat(waiting.join().exit()).isEqualTo(4);
     }

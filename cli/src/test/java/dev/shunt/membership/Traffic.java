@@ -142,8 +142,8 @@ final class Traffic implements AutoCloseable {
             int divisor = liveDivisor.get() + 1;
             var plan = new MigrationApi.PlanRequest(List.of(new SourceFile("graph.sql", graph(divisor))), OPTIONS);
             try (var client = new AdminClient(ClusterUrl.parse(cluster.url()))) {
-                MigrationApi.ApplyReply reply = client.apply(
-                        MigrationApi.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"));
+                MigrationApi.ApplyReply reply = client.apply(MigrationApi.ApplyRequest.of(
+                        plan, UUID.randomUUID().toString(), System.getProperty("user.name")));
                 assertThat(reply.problem()).isEmpty();
                 assertThat(client.follow(reply.migration().orElseThrow(), _ -> {})
                                 .phase())

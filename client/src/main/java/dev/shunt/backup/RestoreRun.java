@@ -160,7 +160,7 @@ public final class RestoreRun {
 
     private void apply(List<SourceFile> graph) throws Refused {
         MigrationApi.ApplyReply reply = cluster.apply(MigrationApi.ApplyRequest.of(
-                new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true),
+                new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true).overwriting(true),
                 RestoreFence.newToken(liveMarker),
                 author));
         Optional<String> trouble = reply.problem()

@@ -1,7 +1,9 @@
 package dev.shunt.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeCounts;
 import dev.shunt.change.Edits;
@@ -83,18 +85,44 @@ public interface MigrationApi {
      * @param sources all of the author's files. A revert has none
      * @param edits if present, only these are made. Otherwise the sources take the place of the live graph
      * @param allowMassDrop whether it may drop most of a large graph
+     * @param author whose own migrations a folder without a base may undo. {@code apply} puts its author here
+     * @param overwrite whether sources without {@code edits} may undo other people's migrations too
      */
-    record PlanRequest(List<SourceFile> sources, PlanOptions options, Optional<Edits> edits, boolean allowMassDrop) {
+    record PlanRequest(
+            List<SourceFile> sources,
+            PlanOptions options,
+            Optional<Edits> edits,
+            boolean allowMassDrop,
+            Optional<String> author,
+            Optional<Boolean> overwrite) {
+        public PlanRequest(
+                List<SourceFile> sources, PlanOptions options, Optional<Edits> edits, boolean allowMassDrop) {
+            this(sources, options, edits, allowMassDrop, Optional.empty(), Optional.empty());
+        }
+
         public PlanRequest(List<SourceFile> sources, PlanOptions options) {
             this(sources, options, Optional.empty(), false);
         }
 
         public PlanRequest with(Edits only) {
-            return new PlanRequest(sources, options, Optional.of(only), allowMassDrop);
+            return new PlanRequest(sources, options, Optional.of(only), allowMassDrop, author, overwrite);
+        }
+
+        public PlanRequest by(String name) {
+            return new PlanRequest(sources, options, edits, allowMassDrop, Optional.of(name), overwrite);
+        }
+
+        public PlanRequest overwriting(boolean allowed) {
+            return new PlanRequest(sources, options, edits, allowMassDrop, author, Optional.of(allowed));
         }
     }
 
-    /** Holds a problem or a plan. {@code untouched} counts the live tables and views that the plan does not list. */
+    /**
+     * Holds a problem or a plan.
+     *
+     * @param untouched counts the live tables and views that the plan does not list
+     * @param unrehearsed the views that the rehearsal has not reached, and that are compared on real keys before the swap
+     */
     record PlanReply(
             Optional<Problem> problem,
             long liveVersion,
@@ -102,14 +130,16 @@ public interface MigrationApi {
             int untouched,
             double estimatedSeconds,
             Optional<Estimate> estimate,
-            Notices notices) {
+            Notices notices,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unrehearsed) {
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public ChangeCounts counts() {
             return ChangeCounts.of(tables);
         }
 
         public static PlanReply of(Problem problem, long liveVersion) {
-            return new PlanReply(Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty(), Notices.NONE);
+            return new PlanReply(
+                    Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty(), Notices.NONE, List.of());
         }
     }
 
@@ -139,6 +169,11 @@ public interface MigrationApi {
             Optional<String> commit,
             boolean noWait,
             @Since(3) Optional<Long> sentAtVersion) {
+        /** A login replaces only the request's author, so the plan's must not be another. */
+        public ApplyRequest {
+            plan = plan == null || author == null ? plan : plan.by(author);
+        }
+
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
             return new ApplyRequest(
                     plan,

@@ -1,6 +1,8 @@
 package dev.shunt.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.estimate.Sizes;
@@ -24,7 +26,8 @@ public interface StatusApi {
 
     /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator.
      * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up.
-     * {@code largeTransaction} says how far one has come that is being applied in parts. */
+     * {@code largeTransaction} says how far one has come that is being applied in parts.
+     * {@code failing} does not bear on {@code healthy}, which is about nodes, replicas and sources. */
     record Status(
             int coordinator,
             long term,
@@ -43,7 +46,8 @@ public interface StatusApi {
             List<SourceStatus> sources,
             List<StaleViews> setAside,
             Optional<String> awaiting,
-            @Since(2) Optional<String> largeTransaction) {
+            @Since(2) Optional<String> largeTransaction,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailingViews> failing) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {
@@ -82,6 +86,12 @@ public interface StatusApi {
                             .orElse(0);
         }
 
+        /** Whether every read of the view gives an error until somebody mends it, or the row that it fails on. */
+        public boolean hasFailed(String view) {
+            return setAside(view).filter(StaleViews::failed).isPresent()
+                    || failing.stream().anyMatch(group -> group.views.contains(view));
+        }
+
         public Optional<StaleViews> setAside(String view) {
             return setAside.stream().filter(group -> group.views.contains(view)).findFirst();
         }
@@ -94,6 +104,9 @@ public interface StatusApi {
      * @param point where they stand, if they can be read meanwhile
      */
     record StaleViews(List<String> views, boolean failed, String reason, Optional<Long> point, double seconds) {}
+
+    /** Views whose every read fails because of one row, as one with a 0 does to {@code 100 / n} and to the views below that. */
+    record FailingViews(List<String> views, String error, String row) {}
 
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}

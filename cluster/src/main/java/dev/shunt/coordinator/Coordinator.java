@@ -16,6 +16,7 @@ import dev.shunt.coordinator.migration.QueueRunner;
 import dev.shunt.coordinator.migration.Replanning;
 import dev.shunt.coordinator.migration.RetentionTimer;
 import dev.shunt.coordinator.migration.SetAsideRebuilds;
+import dev.shunt.coordinator.migration.SpotChecks;
 import dev.shunt.coordinator.migration.Starter;
 import dev.shunt.coordinator.migration.Surveyor;
 import dev.shunt.coordinator.placement.FileKeeper;
@@ -36,11 +37,13 @@ import dev.shunt.coordinator.traffic.WithheldViews;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.VersionReader;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.security.Users;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
@@ -73,7 +76,7 @@ final class Coordinator {
     private final Upgrades upgrades;
     private final Administration administration;
 
-    Coordinator(long number, Surroundings surroundings) {
+    Coordinator(long number, Surroundings surroundings, Optional<VersionReader> reader) {
         term = new LeaderTerm(number, surroundings, this::review);
         roster = new Roster(term);
         prober = new Prober(term, roster);
@@ -91,7 +94,7 @@ final class Coordinator {
         reads = new ReadPoints(term, generations, withheld);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, semantics, surveyor, surroundings.planner(), surroundings.background());
-        migrations = new Migrations(term, generations);
+        migrations = new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), reader));
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);

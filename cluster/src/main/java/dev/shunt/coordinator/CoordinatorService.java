@@ -11,6 +11,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Answer;
+import dev.shunt.protocol.VersionReader;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
@@ -27,6 +28,7 @@ public final class CoordinatorService implements Ledger.Leadership {
     private final EventLoop loop;
     private final Ledger ledger = new Ledger(this);
     private Surroundings surroundings;
+    private volatile Optional<VersionReader> reader = Optional.empty();
     private Optional<Coordinator> coordinator = Optional.empty();
 
     public CoordinatorService(EventLoop loop) {
@@ -36,6 +38,11 @@ public final class CoordinatorService implements Ledger.Leadership {
     /** The log needs this before it can be passed to {@link #attach}. */
     public Ledger ledger() {
         return ledger;
+    }
+
+    /** Without it no view is compared on real keys, as in the simulation, which has no thread that could wait for a read. */
+    public void readThrough(VersionReader gateway) {
+        reader = Optional.of(gateway);
     }
 
     /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
@@ -100,7 +107,7 @@ public final class CoordinatorService implements Ledger.Leadership {
         loop.execute(() -> {
             LOG.info("coordinating in term {}", term);
             coordinator.ifPresent(Coordinator::stop);
-            coordinator = Optional.of(new Coordinator(term, surroundings));
+            coordinator = Optional.of(new Coordinator(term, surroundings, reader));
             coordinator.get().start();
         });
     }

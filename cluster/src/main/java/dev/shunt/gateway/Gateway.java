@@ -19,6 +19,8 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.health.Resource;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
@@ -204,6 +207,19 @@ public final class Gateway implements Database, Worker.Readers {
                     .json();
         }
         return coordinator.ask(ToCoordinator.ADMINISTER, sent, COMMAND_PATIENCE).json();
+    }
+
+    /** As {@link dev.shunt.protocol.VersionReader} asks. */
+    public Optional<Snapshot> snapshotOf(GraphVersion version, Predicate<Publication> hasItsStores) {
+        try (ClusterSnapshot latest = pin(FindFrontier.latest(CommitPoint.START, false))) {
+            var layout = new LayoutCache.Version(
+                    LayoutCache.Name.withoutHolds(version.number()),
+                    version.catalog(),
+                    version.dataflow().storesById());
+            return Optional.of(latest.frontier())
+                    .filter(frontier -> hasItsStores.test(frontier.publication()))
+                    .map(frontier -> new ClusterSnapshot(transport, frontier, layout, pins, _ -> true));
+        }
     }
 
     private ClusterSnapshot pin(FindFrontier request) {

@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
  * @param windowMillis its budget's, less the way back from a rebuild, which later migrations must leave it room to keep
  * @param options what it was asked for with, in case it must be planned again. Absent if it began at feature level 1
+ * @param unrehearsed the views to compare on real keys before the swap. Absent if there are none
  */
 public record Migration(
         long id,
@@ -43,7 +44,38 @@ public record Migration(
         long reservedDiskBytes,
         Optional<Long> windowMillis,
         long startedAtMillis,
-        @Since(2) Optional<PlanOptions> options) {
+        @Since(2) Optional<PlanOptions> options,
+        Optional<List<String>> unrehearsed) {
+    /** One that leaves no view to be compared on real keys. */
+    public Migration(
+            long id,
+            Submission submission,
+            Plan plan,
+            PlanFootprint footprint,
+            List<DefinitionEdit> edits,
+            List<String> undoes,
+            Estimate estimate,
+            Pacing pacing,
+            long reservedDiskBytes,
+            Optional<Long> windowMillis,
+            long startedAtMillis,
+            Optional<PlanOptions> options) {
+        this(
+                id,
+                submission,
+                plan,
+                footprint,
+                edits,
+                undoes,
+                estimate,
+                pacing,
+                reservedDiskBytes,
+                windowMillis,
+                startedAtMillis,
+                options,
+                Optional.empty());
+    }
+
     public String author() {
         return submission.author();
     }
@@ -51,6 +83,11 @@ public record Migration(
     /** Whether only a promotion swaps it in. */
     public boolean hold() {
         return submission.hold();
+    }
+
+    /** The views that {@code shunt rebuild} named, if this is its migration. */
+    public Optional<List<String>> rebuiltOnRequest() {
+        return options.flatMap(PlanOptions::rebuilt);
     }
 
     /** The same change, by another plan. It keeps its share of the cluster, if it has one. */
@@ -67,7 +104,8 @@ public record Migration(
                 Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
                 windowMillis,
                 startedAtMillis,
-                options);
+                options,
+                unrehearsed);
     }
 
     /** One that begins again is estimated at full pace, though it keeps its share of the cluster. */

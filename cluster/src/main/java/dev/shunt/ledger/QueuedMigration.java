@@ -46,8 +46,14 @@ public record QueuedMigration(
         boolean fullRefresh = migration.options().map(PlanOptions::fullRefresh).orElse(true);
         // Its share is in the restart. Its limits have been judged, and what was admitted is not stopped for passing
         // them.
-        var options =
-                new PlanOptions(fullRefresh, false, true, Optional.empty(), next.retainMillis(), migration.hold());
+        var options = new PlanOptions(
+                fullRefresh,
+                false,
+                true,
+                Optional.empty(),
+                next.retainMillis(),
+                migration.hold(),
+                migration.rebuiltOnRequest());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),

@@ -42,11 +42,13 @@ public record RunningMigration(
         return phase() == Phase.FILLING && !progress.finished() && standstill.isEmpty();
     }
 
-    /** One that edits nothing only builds live views again, which the cluster begins anew by itself, unless a person holds it. */
+    /** One that edits nothing only builds live views again, which the cluster begins anew by itself, unless a person asked for it or holds it. */
     public boolean canBeRequeued() {
         return isInTransition()
                 && !isUndoing()
-                && (migration.hold() || !migration.edits().isEmpty());
+                && (migration.hold()
+                        || !migration.edits().isEmpty()
+                        || migration.rebuiltOnRequest().isPresent());
     }
 
     /** The live stores that have missed writes on its account. */

@@ -1,16 +1,21 @@
 package dev.shunt.inspect;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
+import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Calls;
+import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
+import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Facts about a view's query. */
@@ -27,6 +32,23 @@ public final class Definitions {
                 .filter(Relation.Scan.class::isInstance)
                 .map(scan -> ((Relation.Scan) scan).name())
                 .distinct()
+                .toList();
+    }
+
+    /** The query with the snapshot's time in place of {@code now()} and the like. */
+    public static Relation atTimeOf(Snapshot snapshot, Relation query) {
+        if (!ClockTables.isNeededBy(query)) {
+            return query;
+        }
+        Expression time = ShardRead.timeIn(ClockTables.LATEST, snapshot);
+        return query.rewrite(value -> Clock.at(time, value));
+    }
+
+    /** The columns of its result on which a filter sinks down to some input. A total is not among them. */
+    public static List<Expression.Column> filterableColumns(Relation query) {
+        return IntStream.range(0, query.types().size())
+                .mapToObj(index -> new Expression.Column(index, query.types().get(index)))
+                .filter(column -> Sampling.reachesAnInput(query, column))
                 .toList();
     }
 

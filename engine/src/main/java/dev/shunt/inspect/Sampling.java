@@ -46,6 +46,10 @@ final class Sampling {
                 .map(columns -> test(columns, share, seed));
     }
 
+    static boolean reachesAnInput(Relation query, Expression column) {
+        return !inputsReached(query, test(List.of(column), 0.5, 0)).isEmpty();
+    }
+
     private static Expression test(List<Expression> columns, double share, long seed) {
         Expression hash = Calls.of(Function.HASH, Lists.concatenate(columns, List.of(number(seed))));
         return Calls.of(

@@ -1,17 +1,14 @@
 package dev.shunt.inspect;
 
-import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
-import dev.shunt.expression.Expression;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Request;
 import dev.shunt.inspect.Inspection.RowCounts;
 import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.query.QueryRunner;
-import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import java.util.List;
@@ -22,17 +19,8 @@ import java.util.List;
  */
 public record Verifier(QueryRunner runner, Snapshot snapshot) {
     public Finding verify(ViewDefinition view, Request request) {
-        if (!ClockTables.isNeededBy(view.query())) {
-            return compare(view, request);
-        }
-        Expression time = ShardRead.timeIn(ClockTables.LATEST, snapshot);
-        return compare(
-                new ViewDefinition(
-                        view.name(),
-                        view.fields(),
-                        view.query().rewrite(value -> dev.shunt.expression.Clock.at(time, value)),
-                        view.sql()),
-                request);
+        Relation query = Definitions.atTimeOf(snapshot, view.query());
+        return compare(new ViewDefinition(view.name(), view.fields(), query, view.sql()), request);
     }
 
     private Finding compare(ViewDefinition view, Request request) {

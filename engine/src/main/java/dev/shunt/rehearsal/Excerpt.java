@@ -37,14 +37,6 @@ import java.util.stream.Stream;
  * @param before the live dataflow, to be started on empty tables. Only its constant rows are owed, and so have a fill
  */
 record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
-    static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
-        List<ViewDefinition> views = affected(live, plan.next(), desired).stream()
-                .filter(view -> !ClockTables.has(view.name()))
-                .limit(mostViews)
-                .toList();
-        return of(live, plan, views);
-    }
-
     static Excerpt of(GraphVersion live, Plan plan, List<ViewDefinition> views) {
         GraphVersion next = plan.next();
         Set<StoreId> needed = upstreamOf(
@@ -120,7 +112,7 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
     }
 
     /** A view can go wrong though the plan does not list it: when an input changes, or a store above it is fed anew. */
-    private static List<ViewDefinition> affected(GraphVersion live, GraphVersion next, Graph desired) {
+    static List<ViewDefinition> affected(GraphVersion live, GraphVersion next, Graph desired) {
         Set<StoreId> altered = Downstream.of(fedAnew(live.dataflow(), next.dataflow()), List.of(next.dataflow()));
         var edited = new ArrayList<ViewDefinition>();
         var others = new ArrayList<ViewDefinition>();
@@ -142,7 +134,9 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 others.add(view);
             }
         }
-        return Lists.concatenate(edited, others);
+        return Lists.concatenate(edited, others).stream()
+                .filter(view -> !ClockTables.has(view.name()))
+                .toList();
     }
 
     /** The stores that are new or have other inputs. Gaining or losing an accumulator does not alter the rest. */

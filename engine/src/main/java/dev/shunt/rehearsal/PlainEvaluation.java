@@ -40,11 +40,11 @@ final class PlainEvaluation implements Snapshot {
     /** A view that gives more than this from a few dozen rows is not worth the wait. */
     private static final int MOST_ROWS = 20_000;
 
-    private static final long MOST_BYTES = 32 << 20;
+    static final long MOST_BYTES = 32 << 20;
     /** For the long values of one view. The rows of all views are held together. */
     private static final long MOST_LONG_BYTES = 1 << 20;
 
-    private static final int OTHER_ORDERS = 12;
+    static final int OTHER_ORDERS = 12;
 
     private final Relation definition;
     private final List<List<Object[]>> contents = new ArrayList<>();

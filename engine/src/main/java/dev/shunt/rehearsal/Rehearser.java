@@ -1,6 +1,7 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.planner.GraphVersion;
@@ -38,6 +39,7 @@ public final class Rehearser {
     private final GraphVersion live;
     private final Plan plan;
     private final Graph desired;
+    private final List<ViewDefinition> affected;
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
@@ -46,7 +48,17 @@ public final class Rehearser {
         this.live = live;
         this.plan = plan;
         this.desired = desired;
-        this.excerpt = Excerpt.of(live, plan, desired, MOST_VIEWS);
+        this.affected = Excerpt.affected(live, plan.next(), desired);
+        this.excerpt =
+                Excerpt.of(live, plan, affected.stream().limit(MOST_VIEWS).toList());
+    }
+
+    /** The views that the plan could alter, and that no rehearsal so far has compared while they had rows. The edited come first. */
+    public List<String> unreached() {
+        return affected.stream()
+                .map(ViewDefinition::name)
+                .filter(view -> !compared.contains(view))
+                .toList();
     }
 
     /** What has not been compared when the time is up counts as passed. */

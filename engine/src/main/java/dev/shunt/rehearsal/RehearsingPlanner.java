@@ -10,6 +10,7 @@ import dev.shunt.planner.reuse.Shortcut;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -31,6 +32,12 @@ public final class RehearsingPlanner {
     /** Each round adds the view that failed in the one before. */
     private static final int ROUNDS_AS_WRITTEN = 4;
 
+    /**
+     * @param safer the plan to take in place of one that failed
+     * @param unreached the views that are left to a {@link SpotCheck}
+     */
+    public record Rehearsed(Optional<Plan> safer, List<String> unreached) {}
+
     private final Planner planner;
     private final GraphVersion live;
     private final Function<Planner, Plan> planning;
@@ -48,15 +55,21 @@ public final class RehearsingPlanner {
      * @throws Refusal if even the plainest plan gives wrong rows
      */
     public Optional<Plan> insteadOf(Plan plan) {
-        return rehearse(plan).flatMap(failed -> instead(plan, failed));
+        return rehearse(plan).safer();
     }
 
-    private Optional<RehearsalOutcome.Failed> rehearse(Plan plan) {
+    /** The same, with what the rehearsal says nothing of. After a failure that is every view, as the plan has become another. */
+    public Rehearsed rehearse(Plan plan) {
         if (plan.tables().isEmpty()) {
-            return Optional.empty();
+            return new Rehearsed(Optional.empty(), List.of());
         }
-        RehearsalOutcome outcome = rehearser(plan).rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT);
-        return outcome instanceof RehearsalOutcome.Failed failed ? Optional.of(failed) : Optional.empty();
+        Rehearser rehearser = rehearser(plan);
+        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT)
+                instanceof RehearsalOutcome.Failed failed)) {
+            return new Rehearsed(Optional.empty(), rehearser.unreached());
+        }
+        Optional<Plan> safer = instead(plan, failed);
+        return new Rehearsed(safer, rehearser(safer.orElse(plan)).unreached());
     }
 
     private Optional<Plan> instead(Plan wrong, RehearsalOutcome.Failed failed) {

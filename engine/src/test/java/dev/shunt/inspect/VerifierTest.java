@@ -20,6 +20,7 @@ import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.SetAsidePlanning;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
@@ -67,13 +68,16 @@ class VerifierTest {
                 "SELECT id, amount, rank() OVER (PARTITION BY shop ORDER BY amount) FROM sales",
                 "SELECT amount FROM sales EXCEPT ALL SELECT shop FROM shops"
             })
-    void passesASoundViewAndCatchesAChangeThatTheEngineMissed(String query) {
+    void passesASoundViewAndCatchesAChangeThatTheEngineMissedUntilItIsRebuilt(String query) {
         define(query);
         assertThat(verify(1).verdict()).isEqualTo(Verdict.SAME);
 
         writeUnseen(List.of(sale(7, 1_000_000, 8), sale(SALES + 1, 2_000_000, 8)));
 
         assertThat(verify(1).verdict()).isEqualTo(Verdict.DIFFERENT);
+
+        rebuild();
+        assertThat(verify(1).verdict()).isEqualTo(Verdict.SAME);
     }
 
     @Test
@@ -131,6 +135,15 @@ class VerifierTest {
                         .mapToObj(shop ->
                                 EngineRig.upsert(live.catalog().tables().get("shops"), shop, "town " + shop % 500))
                         .toList());
+    }
+
+    private void rebuild() {
+        PlanOptions options = new PlanOptions(false, false, false, Optional.empty()).rebuilding(List.of("v"));
+        Plan plan =
+                new SetAsidePlanning(new Planner(), live, List.of()).plan(live.sources(), options, 1_000, List.of());
+        live = plan.next();
+        rig.fill(plan.transition(), 1_000);
+        rig.write(live.dataflow(), List.of());
     }
 
     private RowChange sale(long id, long amount, long shop) {

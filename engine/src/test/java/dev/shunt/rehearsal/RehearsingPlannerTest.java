@@ -28,7 +28,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wrong rule is stood in for by planning other SQL than the plan claims to be for, or by damaging its transition. */
 class RehearsingPlannerTest {
@@ -50,7 +49,10 @@ class RehearsingPlannerTest {
     void aRightPlanPassesWithEveryAffectedViewCompared() {
         Plan plan = plan(planner, EDIT);
 
-        assertThat(rehearse(plan)).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+        var rehearser =
+                new Rehearser(first.next(), plan, planner.read(plan.next().sources()));
+        assertThat(rehearser.rehearse(Duration.ofMinutes(1))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+        assertThat(rehearser.unreached()).isEmpty();
         assertThat(insteadOf(other -> plan(other, EDIT))).isEmpty();
     }
 
@@ -166,13 +168,14 @@ class RehearsingPlannerTest {
         assertThat(rehearser.rehearsePlainly(Duration.ofMinutes(1))).isInstanceOf(RehearsalOutcome.Failed.class);
     }
 
+    /** SpotCheckTest shows that a wrong plan for it is caught all the same. */
     @Test
-    @ExpectedToFail(
-            value = "A rehearsal passes without comparing a view that takes more rows than it can hold",
-            withExceptions = AssertionError.class)
-    void rowsAreFoundThatMakeAHugeGroup() {
-        assertThat(rehearse(plan(planner, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000000)")))
-                .isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    void viewsThatWaitForAHugeGroupAreNamed() {
+        Function<Planner, Plan> planning =
+                other -> plan(other, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000000)");
+
+        assertThat(new RehearsingPlanner(planner, first.next(), planning).rehearse(planning.apply(planner)))
+                .isEqualTo(new RehearsingPlanner.Rehearsed(Optional.empty(), List.of("kept", "totals", "spread")));
     }
 
     @Test
@@ -273,7 +276,7 @@ class RehearsingPlannerTest {
         return new Plan(plan.tables(), plan.transition(), claimed, plan.nextFreeNumber(), plan.work());
     }
 
-    private static Plan withoutRetractions(Plan plan) {
+    static Plan withoutRetractions(Plan plan) {
         List<Store> stores = plan.transition().stores().stream()
                 .map(store -> store instanceof Store.Derived derived
                         ? Stores.like(

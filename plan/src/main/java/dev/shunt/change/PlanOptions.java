@@ -1,5 +1,6 @@
 package dev.shunt.change;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -7,6 +8,7 @@ import java.util.Optional;
  *
  * @param retainMillis how long the state of the version that it replaces is kept fresh, so that going back takes no work
  * @param hold whether the new version is only built and kept fresh, until it is promoted or cancelled
+ * @param rebuilt views whose stored rows are not to be trusted, and are built again from the base tables
  */
 public record PlanOptions(
         boolean fullRefresh,
@@ -14,7 +16,19 @@ public record PlanOptions(
         boolean allowDataLoss,
         Optional<Budget> budget,
         long retainMillis,
-        boolean hold) {
+        boolean hold,
+        Optional<List<String>> rebuilt) {
+    /** Trusts all stored rows. */
+    public PlanOptions(
+            boolean fullRefresh,
+            boolean allowRebuild,
+            boolean allowDataLoss,
+            Optional<Budget> budget,
+            long retainMillis,
+            boolean hold) {
+        this(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold, Optional.empty());
+    }
+
     /** Swaps as soon as it can. */
     public PlanOptions(
             boolean fullRefresh,
@@ -31,17 +45,22 @@ public record PlanOptions(
     }
 
     public PlanOptions holding(boolean wanted) {
-        return new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, wanted);
+        return new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, wanted, rebuilt);
+    }
+
+    /** Nothing is retained, as a later plan could take the wrong rows up again. */
+    public PlanOptions rebuilding(List<String> views) {
+        return new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, 0, hold, Optional.of(views));
     }
 
     /** A hold lasts for as long as a person takes, and is there to compare two fresh versions, so it stops no view. */
     public PlanOptions allowingRebuild() {
-        return new PlanOptions(fullRefresh, true, allowDataLoss, budget, retainMillis, hold);
+        return new PlanOptions(fullRefresh, true, allowDataLoss, budget, retainMillis, hold, rebuilt);
     }
 
     /** The same, but that no view may stop for the change. */
     public PlanOptions keepingViewsFresh() {
-        return new PlanOptions(fullRefresh, false, allowDataLoss, Optional.empty(), retainMillis, hold);
+        return new PlanOptions(fullRefresh, false, allowDataLoss, Optional.empty(), retainMillis, hold, rebuilt);
     }
 
     public boolean letsGoStale(String view) {

@@ -4,12 +4,12 @@ import dev.shunt.sql.text.DefinitionEdit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Who changed which definition, as far as the cluster remembers. */
 public final class Authorship {
@@ -40,7 +40,7 @@ public final class Authorship {
 
     /**
      * A sentence for each recent migration that these edits of the live graph undo. Their author may never have seen the
-     * live text, so this is a guess from the words. It only decides what is said.
+     * live text, so this is a guess from the words.
      */
     List<String> undoneBy(List<DefinitionEdit> edits) {
         var sentences = new ArrayList<String>();
@@ -59,12 +59,28 @@ public final class Authorship {
         return sentences;
     }
 
+    /**
+     * The latest migration of somebody else's that an edit of the live graph undoes, however old. Those before the author's
+     * own last edit of the definition do not count, as the author has seen them.
+     */
+    Optional<PastMigration> colleaguesUndoneBy(DefinitionEdit edit, String author) {
+        return newestFirst.stream()
+                .filter(migration -> migration.editOf(edit.name()).isPresent())
+                .takeWhile(migration -> !migration.author().equals(author))
+                .filter(migration -> edit.after().isEmpty()
+                        || undoes(edit, migration.editOf(edit.name()).orElseThrow()))
+                .findFirst();
+    }
+
     /** The first migration made the graph, so every drop would undo it. */
     private boolean isRecent(PastMigration migration) {
         return migration.id() > 1 && nowMillis - migration.atMillis() < RECENT.toMillis();
     }
 
-    /** Whether it goes back to the text before, loses a word that the earlier edit brought, or brings back one that it took. */
+    /**
+     * Whether it goes back to the text before, loses a word that the earlier edit brought, or brings back one that it took.
+     * After {@code n > 1} became {@code n > 2}, {@code n > 2 AND m > 0} does not undo that, and {@code n > 3} does.
+     */
     private static boolean undoes(DefinitionEdit edit, DefinitionEdit earlier) {
         if (edit.sqlAfter().equals(earlier.sqlBefore())) {
             return true;
@@ -72,16 +88,31 @@ public final class Authorship {
         if (earlier.before().isEmpty()) {
             return false;
         }
-        Set<String> was = wordsOf(earlier.sqlBefore());
-        Set<String> became = wordsOf(earlier.sqlAfter());
-        Set<String> is = wordsOf(edit.sqlBefore());
-        Set<String> willBe = wordsOf(edit.sqlAfter());
-        return became.stream().anyMatch(word -> !was.contains(word) && is.contains(word) && !willBe.contains(word))
-                || was.stream().anyMatch(word -> !became.contains(word) && !is.contains(word) && willBe.contains(word));
+        List<String> was = wordsOf(earlier.sqlBefore());
+        List<String> became = wordsOf(earlier.sqlAfter());
+        Map<String, Integer> theirs = gains(was, became);
+        if (theirs.isEmpty()) {
+            // It only moved words, as from a - b to b - a, so counting them cannot show that it is kept.
+            return !was.equals(became);
+        }
+        Map<String, Integer> own = gains(wordsOf(edit.sqlBefore()), wordsOf(edit.sqlAfter()));
+        Map<String, Integer> beyond = gains(became, wordsOf(edit.sqlAfter()));
+        return theirs.entrySet().stream()
+                .anyMatch(word -> word.getValue() * own.getOrDefault(word.getKey(), 0) < 0
+                        && word.getValue() * beyond.getOrDefault(word.getKey(), 0) < 0);
     }
 
-    private static Set<String> wordsOf(Optional<String> sql) {
-        return WORD.matcher(sql.orElse("")).results().map(MatchResult::group).collect(Collectors.toSet());
+    /** For each word whose count differs, how many more of it the second text has. */
+    private static Map<String, Integer> gains(List<String> from, List<String> to) {
+        var gains = new HashMap<String, Integer>();
+        from.forEach(word -> gains.merge(word, -1, Integer::sum));
+        to.forEach(word -> gains.merge(word, 1, Integer::sum));
+        gains.values().removeIf(gain -> gain == 0);
+        return gains;
+    }
+
+    private static List<String> wordsOf(Optional<String> sql) {
+        return WORD.matcher(sql.orElse("")).results().map(MatchResult::group).toList();
     }
 
     static String some(List<String> names) {

@@ -27,6 +27,27 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
         return text.add(advice()).toString();
     }
 
+    String ofUndoing(List<DefinitionEdit> edits, String author) {
+        var text = new StringJoiner("\n\n");
+        text.add("This would undo what somebody else did to %s."
+                .formatted(
+                        Authorship.some(edits.stream().map(DefinitionEdit::name).toList())));
+        edits.stream()
+                .limit(MOST_DIFFS)
+                .forEach(edit -> text.add(describe(
+                        edit.name(),
+                        authorship.colleaguesUndoneBy(edit, author),
+                        "live",
+                        edit.sqlBefore(),
+                        "yours",
+                        edit.sqlAfter())));
+        return text.add(
+                        "Nothing was changed. The folder has no base, so it cannot tell your edits from changes that it lacks."
+                                + " Bring theirs into your files (shunt export shows the live text), or name the text that you"
+                                + " started from with --base. To undo them, apply with --overwrite.")
+                .toString();
+    }
+
     String ofInvalidGraph(SqlException error, List<String> suspects) {
         var text = new StringJoiner("\n\n");
         text.add((folder.isPresent()
@@ -48,9 +69,18 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
     }
 
     private String describe(String name, String fromLabel, Optional<String> from, String toLabel, Optional<String> to) {
+        return describe(name, authorship.lastToEdit(name), fromLabel, from, toLabel, to);
+    }
+
+    private static String describe(
+            String name,
+            Optional<PastMigration> migration,
+            String fromLabel,
+            Optional<String> from,
+            String toLabel,
+            Optional<String> to) {
         var text = new StringJoiner("\n  ");
-        text.add(authorship
-                .lastToEdit(name)
+        text.add(migration
                 .map(last -> "%s was %s in %s:"
                         .formatted(name, verbOf(last.editOf(name).orElseThrow()), last.inWords()))
                 .orElse(name + " differs, and no remembered migration has edited it:"));

@@ -85,6 +85,24 @@ public final class Merge {
     }
 
     /**
+     * Edits that start from no base may only undo their author's own migrations, unless they are to overwrite.
+     *
+     * @throws Refusal if they would undo somebody else's
+     */
+    public void requireNoneUndoneBut(String author) {
+        List<DefinitionEdit> undoing = requested.overwrite()
+                ? List.of()
+                : unseen().stream()
+                        .filter(edit -> !createsTable(edit))
+                        .filter(edit ->
+                                authorship.colleaguesUndoneBy(edit, author).isPresent())
+                        .toList();
+        if (!undoing.isEmpty()) {
+            throw new Refusal(conflicts().ofUndoing(undoing, author));
+        }
+    }
+
+    /**
      * Deals with an error in {@link #sources}. It returns only with overwrite, having given up the other people's changes
      * that are nearest to the error. Each call gives up more, and the folder alone is valid, so the calls come to an end.
      *
@@ -121,6 +139,12 @@ public final class Merge {
                     .toList();
         }
         return level.stream().filter(isOthers).sorted(authorship.byLastEdit()).toList();
+    }
+
+    /** That does not undo a drop, as it brings no row back. */
+    private boolean createsTable(DefinitionEdit edit) {
+        return edit.before().isEmpty()
+                && folder.filter(own -> own.isTable(edit.name())).isPresent();
     }
 
     private boolean startsFromLive(DefinitionEdit edit) {

@@ -19,7 +19,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Plans a change while some live stores are set aside, and so have missed writes.
+ * Plans a change while some live stores are set aside, and so have missed writes, or are not to be trusted, as
+ * {@code shunt rebuild} says of some.
  *
  * <p>Safety: nothing is ever computed from such a store. A plan that leaves a group of them alone is used as it is, so
  * that one failed view does not hold up changes to others. Otherwise the change is planned again from a version that
@@ -27,6 +28,7 @@ import java.util.stream.Collectors;
  */
 public final class SetAsidePlanning {
     private static final String OBSTACLE = "it was set aside, so its state has missed writes";
+    private static final String DISTRUSTED = "shunt rebuild trusts none of its stored rows";
 
     private final Planner planner;
     private final GraphVersion live;
@@ -41,13 +43,15 @@ public final class SetAsidePlanning {
 
     /** {@code rebuilt} names the stores to build again if the graph itself has not changed. */
     public Plan plan(List<SourceFile> desired, PlanOptions options, int firstFreeNumber, List<StoreId> rebuilt) {
-        if (groups.isEmpty()) {
+        if (groups.isEmpty() && options.rebuilt().isEmpty()) {
             return planner.plan(live, desired, options, firstFreeNumber);
         }
         // The way back from a rebuild could lead to a version that lacks the views which were set aside.
         PlanOptions fresh = options.keepingViewsFresh();
         Plan plan = planner.plan(live, desired, fresh, firstFreeNumber);
-        var discarded = new HashSet<>(plan.tables().isEmpty() ? rebuilt : usedBy(plan));
+        var discarded =
+                new HashSet<>(plan.tables().isEmpty() && options.rebuilt().isEmpty() ? rebuilt : usedBy(plan));
+        options.rebuilt().ifPresent(views -> discarded.addAll(DistrustedStores.of(views, live)));
         while (!discarded.isEmpty()) {
             plan = planWithout(Downstream.of(discarded, List.of(live.dataflow())), desired, fresh, firstFreeNumber);
             if (!discarded.addAll(usedBy(plan))) {
@@ -83,7 +87,9 @@ public final class SetAsidePlanning {
                 .filter(store -> discarded.contains(store.id()))
                 .forEach(transition::add);
         var tables = new ArrayList<TableChange>();
-        plan.tables().forEach(table -> tables.add(lost.contains(table.name()) ? rebuilt(table, plan.next()) : table));
+        plan.tables()
+                .forEach(table ->
+                        tables.add(lost.contains(table.name()) ? rebuilt(table, plan.next(), options) : table));
         lost.stream()
                 .filter(view -> !plan.next().catalog().relations().containsKey(view))
                 .forEach(view -> tables.add(new TableChange(
@@ -115,18 +121,31 @@ public final class SetAsidePlanning {
                 live.retainMillis());
     }
 
-    private TableChange rebuilt(TableChange created, GraphVersion next) {
+    private TableChange rebuilt(TableChange created, GraphVersion next, PlanOptions options) {
         boolean edited = !live.views()
                 .get(created.name())
                 .text()
                 .equals(next.views().get(created.name()).text());
         boolean built = created.changeClass() != ChangeClass.METADATA;
+        boolean named = options.rebuilt().orElse(List.of()).contains(created.name());
+        TableChange.Action action = edited || named ? TableChange.Action.ALTER : TableChange.Action.DOWNSTREAM;
+        if (!built) {
+            return new TableChange(
+                    created.name(), action, ChangeClass.METADATA, created.reason(), "", created.readsFrom());
+        }
+        // One that is only distrusted is kept fresh until the swap.
+        boolean stopped = options.rebuilt().isEmpty()
+                || live.catalog()
+                        .relations()
+                        .get(created.name())
+                        .stores()
+                        .anyMatch(store -> groups.stream().anyMatch(group -> group.contains(store)));
         return new TableChange(
                 created.name(),
-                edited ? TableChange.Action.ALTER : TableChange.Action.DOWNSTREAM,
-                built ? ChangeClass.REBUILD : ChangeClass.METADATA,
-                built ? "it is computed again from its inputs" : created.reason(),
-                built ? OBSTACLE : "",
+                action,
+                stopped ? ChangeClass.REBUILD : ChangeClass.GREEN,
+                "it is computed again from its inputs",
+                stopped ? OBSTACLE : DISTRUSTED,
                 created.readsFrom());
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
@@ -13,7 +14,10 @@ import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ann and Bob start from the same base. Bob has applied his edit, as migration 2, and Ann applies hers. */
 class MergeTest {
@@ -107,6 +111,60 @@ class MergeTest {
                 .isEmpty();
         daysAgo = 15;
         assertThat(untracked(bobs, BASE).undone()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # Bob's condition, Ann's, and whether hers undoes his. The base has id > 100.
+            id > 200            | id > 100                      | true
+            id > 200            | id > 100 AND v > 0            | true
+            id > 200            | id > 300                      | true
+            id > 100 + id       | id > 100 + v                  | true
+            id > 100 OR v > 100 | id > 100 OR v > 7             | true
+            100 > id            | id > 100 AND v > 0            | true
+            id > 200            | id > 200 AND v > 0            | false
+            id > 100 AND v > 0  | id > 100 AND v > 0 AND v < 9  | false
+            """)
+    void withoutABaseOnlyOnesOwnMigrationsAreUndoneHoweverOld(String bobs, String anns, boolean undoes) {
+        daysAgo = 100;
+        Merge merge = untracked(BASE.replace("id > 100", bobs), BASE.replace("id > 100", anns));
+
+        merge.requireNoneUndoneBut("bob");
+        Throwable refusal = catchThrowable(() -> merge.requireNoneUndoneBut("ann"));
+        assertThat(Optional.ofNullable(refusal).map(Throwable::getMessage).orElse(""))
+                .matches(message ->
+                        undoes ? message.contains("c was changed in migration 2 by bob") : message.isEmpty());
+    }
+
+    @Test
+    void withoutABaseAColleaguesViewIsDroppedOrBroughtBackOnlyWithOverwrite() {
+        String bobs = BASE + NEW_READER;
+
+        assertThatThrownBy(() -> untracked(bobs, BASE).requireNoneUndoneBut("ann"))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll("d was created in migration 2 by bob", "Nothing was changed", "--overwrite");
+        assertThatThrownBy(
+                        () -> untracked(BASE.replaceAll(".*> 100;", ""), BASE).requireNoneUndoneBut("ann"))
+                .hasMessageContaining("c was dropped in migration 2 by bob");
+        merge(bobs, BASE, new Edits(editsOf(bobs, BASE), false, true, List.of()))
+                .requireNoneUndoneBut("ann");
+    }
+
+    @Test
+    void whoeverHasEditedAViewSinceHasSeenTheChangesBefore() {
+        String bobs = BASE + NEW_READER;
+        String anns = bobs.replace("SELECT v FROM", "SELECT v, id FROM");
+        var history = new Authorship(
+                List.of(
+                        new PastMigration(1, "bob", 0, Optional.empty(), editsOf("", bobs)),
+                        new PastMigration(2, "ann", 0, Optional.empty(), editsOf(bobs, anns))),
+                0);
+        Function<String, Merge> applying = folder ->
+                new Merge(text(anns), Optional.of(text(folder)), Edits.untracked(editsOf(anns, folder)), history);
+
+        applying.apply(BASE).requireNoneUndoneBut("ann");
+        assertThatThrownBy(() -> applying.apply(anns.replaceAll(".*> 100;", "")).requireNoneUndoneBut("ann"))
+                .hasMessageContaining("c was created in migration 1 by bob");
     }
 
     private Merge tracked(String bobs, String anns, boolean overwrite) {

@@ -167,6 +167,7 @@ public final class Node {
                 coordinator.ledger()::sourceOffsets,
                 () -> coordinator.ledger().state().catalogOfTheClock());
         var _ = sources.standBy();
+        coordinator.readThrough(gateway::snapshotOf);
         coordinator.attach(
                 log,
                 transport,

@@ -82,7 +82,7 @@ record ClusterTables(CatalogTables listing, Database database, SessionState sess
                 .map(name -> status.setAside(name)
                         .map(group -> row(
                                 name,
-                                group.failed() ? "failed" : "catching up",
+                                status.hasFailed(name) ? "failed" : "catching up",
                                 group.point(),
                                 status.lagSecondsOf(name),
                                 Optional.empty()))
@@ -90,13 +90,13 @@ record ClusterTables(CatalogTables listing, Database database, SessionState sess
                                 .filter(frozen -> frozen.views().contains(name))
                                 .map(frozen -> row(
                                         name,
-                                        "catching up",
+                                        status.hasFailed(name) ? "failed" : "catching up",
                                         frozen.point(),
                                         status.lagSecondsOf(name),
                                         frozen.secondsLeft())))
                         .orElseGet(() -> row(
                                 name,
-                                stateOf(name, status),
+                                status.hasFailed(name) ? "failed" : stateOf(name, status),
                                 status.publishedPoint(),
                                 status.lagSecondsOf(name),
                                 Optional.empty())));

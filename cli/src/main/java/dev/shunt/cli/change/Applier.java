@@ -7,6 +7,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;
@@ -31,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Plans, asks, migrates and waits: what {@code apply} and {@code revert} share. */
+/** Plans, asks, migrates and waits: what {@code apply}, {@code revert} and {@code rebuild} share. */
 final class Applier {
     // Lets apply run unattended; the time saved was not measured. Off, so that a person sees the plan first. Turn it on
     // in scripts. No journal entry covers it; see docs/contract.md.
@@ -55,11 +56,8 @@ final class Applier {
             description = "For the history. The default is the folder's, from git.")
     private Optional<String> commit = Optional.empty();
 
-    @Option(
-            names = "--author",
-            paramLabel = "NAME",
-            description = "For the history, on a cluster without logins. The default is your name on this machine.")
-    private String author = System.getProperty("user.name");
+    @Mixin
+    private AuthorFlag author;
 
     // Gives a refusal in place of a wait; there is no gain to measure. Off, as a queued change goes live with no
     // further command. Turn it on where a late change is worse than none. journal/migrations-side-by-side.md has the
@@ -82,7 +80,7 @@ final class Applier {
         }
         var change = new PreparedChange(
                 input,
-                flags.request(input.sources(), scope.edits(), settings.budget()),
+                flags.request(input.sources(), scope.edits(), settings.budget()).overwriting(merge.overwrites()),
                 scope.ownFeeds() ? settings : settings.withoutSources(),
                 false,
                 Optional.empty(),
@@ -124,6 +122,18 @@ final class Applier {
                 withoutFolder(request, oneVersion, Optional.of(undo.message()), Optional.empty()), client, cluster);
     }
 
+    int rebuild(List<String> views, AdminClient client, ClusterOptions cluster) {
+        String why = "Rebuild " + String.join(", ", views);
+        return confirmAndRun(
+                withoutFolder(rebuilding(views), false, Optional.of(why), Optional.empty()), client, cluster);
+    }
+
+    MigrationApi.PlanRequest rebuilding(List<String> views) {
+        PlanOptions options =
+                flags.request(List.of(), Optional.empty(), Budget.UNLIMITED).options();
+        return new MigrationApi.PlanRequest(List.of(), options.rebuilding(views)).with(Edits.tracked(List.of()));
+    }
+
     private static PreparedChange withoutFolder(
             MigrationApi.PlanRequest request, boolean revert, Optional<String> message, Optional<Tracker> tracker) {
         return new PreparedChange(
@@ -141,7 +151,7 @@ final class Applier {
         if (yes) {
             return run(change, Optional.empty(), client, cluster);
         }
-        MigrationApi.Explanation shown = client.explain(change.request());
+        MigrationApi.Explanation shown = client.explain(change.request().by(author.name()));
         if (shown.plan().problem().isPresent()) {
             return cluster.fail(shown.plan().problem().get(), change.input());
         }
@@ -170,7 +180,7 @@ final class Applier {
             MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
                     change.request(),
                     token,
-                    author,
+                    author.name(),
                     expected,
                     change.revert(),
                     Optional.empty(),

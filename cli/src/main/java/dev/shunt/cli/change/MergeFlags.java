@@ -37,7 +37,9 @@ final class MergeFlags {
     // Gets an edit past a conflict; there is no gain to measure. Off, as it undoes a colleague's work. Turn it on once
     // you have brought their change into your files. journal/merging-edits.md has the merge, and docs/teams.md this
     // flag.
-    @Option(names = "--overwrite", description = "Where your edits conflict with somebody else's, yours win.")
+    @Option(
+            names = "--overwrite",
+            description = "Yours win where your files conflict with somebody else's changes, or would undo them.")
     private boolean overwrite;
 
     /**
@@ -46,6 +48,10 @@ final class MergeFlags {
      * @param ownFeeds whether the sources in shunt.toml are to be declared
      */
     record Scope(Optional<Edits> edits, Optional<Tracker> tracker, boolean ownFeeds) {}
+
+    boolean overwrites() {
+        return overwrite;
+    }
 
     boolean isAnyGiven() {
         return selects() || base.isPresent() || overwrite;

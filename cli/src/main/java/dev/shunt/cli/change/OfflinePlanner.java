@@ -46,7 +46,8 @@ final class OfflinePlanner {
                             plan.untouchedOf(live),
                             0,
                             Optional.empty(),
-                            Notices.NONE),
+                            Notices.NONE,
+                            List.of()),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());
         } catch (SqlException | Refusal failure) {

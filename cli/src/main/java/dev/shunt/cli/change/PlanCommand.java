@@ -64,6 +64,9 @@ public final class PlanCommand implements Callable<Integer> {
     private PlanFlags flags;
 
     @Mixin
+    private AuthorFlag author;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Override
@@ -93,7 +96,9 @@ public final class PlanCommand implements Callable<Integer> {
             } catch (SqlException invalid) {
                 return fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
             }
-            PlanRequest request = flags.request(desired.sources(), scope.edits(), settings.budget());
+            PlanRequest request = flags.request(desired.sources(), scope.edits(), settings.budget())
+                    .overwriting(merge.overwrites())
+                    .by(author.name());
             Explanation plan = client.explain(request);
             if (plan.plan().problem().isPresent()) {
                 return fail(plan.plan().problem().get(), desired);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -43,8 +44,19 @@ public final class VerifyCommand implements Callable<Integer> {
                             findings.stream()
                                     .mapToLong(finding -> finding.rows().compared())
                                     .sum()));
+            if (wrong > 0) {
+                System.err.println(findings.stream()
+                        .filter(finding -> finding.verdict() == Verdict.DIFFERENT)
+                        .map(finding -> asArgument(finding.name()))
+                        .collect(Collectors.joining(" ", "To mend that, run: shunt rebuild ", cluster.asArguments())));
+            }
             return wrong > 0 ? Exit.WRONG_ANSWER : undecided > 0 ? Exit.UNDECIDED : Exit.DONE;
         }
+    }
+
+    /** The advice may be pasted into a shell, and a view can have any name. */
+    private static String asArgument(String view) {
+        return view.matches("[\\w.]+") ? view : "'" + view.replace("'", "'\\''") + "'";
     }
 
     private void show(Finding finding) {

@@ -67,10 +67,14 @@ final class PlanDigest {
         return String.join(", ", parts) + comparison() + ".";
     }
 
-    /** How it bears on other people's work. */
+    /** What the rehearsal has left open, and how the plan bears on other people's work. */
     List<String> notices() {
         Notices notices = plan.notices();
         var lines = new ArrayList<String>();
+        if (!plan.unrehearsed().isEmpty()) {
+            lines.add("Not reached by the rehearsal, and so checked on real keys before the swap: "
+                    + Words.some(plan.unrehearsed()) + ".");
+        }
         if (!notices.keeps().isEmpty()) {
             lines.add("These stay as they are live, though your files differ: " + Words.some(notices.keeps()) + ".");
         }

@@ -100,8 +100,7 @@ public final class Reports {
 
     public static String status(Status status) {
         var text = new StringJoiner("\n");
-        text.add("%s. Node %d coordinates, in term %d."
-                .formatted(status.healthy() ? "Healthy" : "Not healthy", status.coordinator(), status.term()));
+        text.add("%s. Node %d coordinates, in term %d.".formatted(health(status), status.coordinator(), status.term()));
         text.add("Version %d has %d tables and %d views. Committed up to %d, readable up to %d."
                 .formatted(
                         status.liveVersion(),
@@ -110,6 +109,9 @@ public final class Reports {
                         status.committedPoint(),
                         status.publishedPoint()));
         status.awaiting().ifPresent(text::add);
+        status.failing()
+                .forEach(group -> text.add("Failed, with %s for the row %s: %s."
+                        .formatted(group.error(), group.row(), String.join(", ", group.views()))));
         status.largeTransaction().ifPresent(progress -> text.add("Meanwhile " + progress + "."));
         status.nodes()
                 .forEach(node -> node.slow()
@@ -145,6 +147,15 @@ public final class Reports {
             status.sources().forEach(source -> text.add(source(source)));
         }
         return text.toString();
+    }
+
+    private static String health(Status status) {
+        if (!status.healthy()) {
+            return "Not healthy";
+        }
+        boolean failed =
+                !status.failing().isEmpty() || status.setAside().stream().anyMatch(StatusApi.StaleViews::failed);
+        return failed ? "The nodes are healthy, but some views have failed" : "Healthy";
     }
 
     private static String stateOf(StatusApi.NodeStatus node) {

@@ -141,6 +141,13 @@ public final class Administration {
                 budget.cpuShare().map(share -> share > 0 && share <= 1).orElse(true),
                 "cpu_share must be above 0 and at most 1");
         Requests.require(
+                request.options().rebuilt().isEmpty()
+                        || (request.sources().isEmpty()
+                                && request.edits()
+                                        .filter(edits -> edits.definitions().isEmpty())
+                                        .isPresent()),
+                "a request to build views again takes no sources, and an empty list of edits");
+        Requests.require(
                 request.options().retainMillis() >= 0
                         && Stream.of(budget.windowMillis(), budget.diskBytes(), budget.memoryBytes())
                                 .allMatch(limit -> limit.orElse(0L) >= 0),

@@ -114,7 +114,8 @@ final class StatusReporter {
                                         .filter(stale -> !stale.views().isEmpty()))
                         .toList(),
                 awaiting(),
-                term.ledger().interim().map(_ -> describeLoad()));
+                term.ledger().interim().map(_ -> describeLoad()),
+                FailingRows.in(term.ledger().latest(), catalog));
     }
 
     private Stream<StatusApi.StaleViews> setAside(ClusterState state) {

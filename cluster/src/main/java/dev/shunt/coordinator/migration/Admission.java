@@ -20,6 +20,12 @@ sealed interface Admission {
 
     record Refused(Problem problem) implements Admission {}
 
+    default Admission leavingUnrehearsed(List<String> views) {
+        return this instanceof Admitted(PlannedChange planned, Forecast forecast)
+                ? new Admitted(planned.leavingUnrehearsed(views), forecast)
+                : this;
+    }
+
     default PlanReply reply(Journal journal) {
         return switch (this) {
             case Refused(Problem problem) ->
@@ -40,7 +46,8 @@ sealed interface Admission {
                 estimate.map(Estimate::seconds).orElse(0.0),
                 estimate,
                 new Notices(
-                        planned.undoes(), planned.keeps(), blockersOf(planned, journal.lastMigration() + 1, journal)));
+                        planned.undoes(), planned.keeps(), blockersOf(planned, journal.lastMigration() + 1, journal)),
+                planned.unrehearsed());
     }
 
     static List<Blocker> blockersOf(PlannedChange planned, long migration, Journal journal) {

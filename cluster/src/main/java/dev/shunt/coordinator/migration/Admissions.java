@@ -34,6 +34,8 @@ import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.reuse.Shortcut;
+import dev.shunt.rehearsal.Rehearser;
+import dev.shunt.rehearsal.RehearsingPlanner.Rehearsed;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -232,23 +234,37 @@ public final class Admissions {
             return estimated;
         }
         try {
-            return saferThan(planned.plan(), journal, request)
+            Rehearsed rehearsed = rehearse(planned.plan(), journal, request);
+            return rehearsed
+                    .safer()
                     .map(safer ->
                             estimate(journal, request, look, blockers, planned.carriedOutBy(safer, journal.live())))
-                    .orElse(estimated);
+                    .orElse(estimated)
+                    .thenApply(admission -> admission.leavingUnrehearsed(rehearsed.unreached()));
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
     }
 
-    /** Present if the plan fails its rehearsal. One that mends views which are set aside must go ahead whatever they do. */
+    /** Present if the plan fails its rehearsal. */
     private Optional<Plan> saferThan(Plan plan, Journal journal, PlanRequest request) {
+        return rehearse(plan, journal, request).safer();
+    }
+
+    /** A plan that mends views which are set aside must go ahead whatever they do. */
+    private Rehearsed rehearse(Plan plan, Journal journal, PlanRequest request) {
         SetAsides setAside = term.ledger().setAside();
         Function<Planner, Plan> planning =
                 other -> setAside.plan(other, journal, plan.next().sources(), request.options());
         return setAside.all().isEmpty()
-                ? PlanningAllowance.OF_THIS_PROCESS.insteadOf(plan, planner, journal.live(), planning)
-                : Optional.empty();
+                ? PlanningAllowance.OF_THIS_PROCESS.rehearse(plan, planner, journal.live(), planning)
+                : new Rehearsed(
+                        Optional.empty(),
+                        new Rehearser(
+                                        journal.live(),
+                                        plan,
+                                        planner.read(plan.next().sources()))
+                                .unreached());
     }
 
     private CompletableFuture<Admission> estimate(

@@ -326,7 +326,9 @@ public final class MigrationIntake {
                 request.plan().sources().stream()
                         .sorted(Comparator.comparing(SourceFile::path))
                         .toList(),
-                request.plan().edits().map(Edits::definitions).orElse(List.of())));
+                request.plan().options().rebuilt().isPresent()
+                        ? request.plan().options().rebuilt().get()
+                        : request.plan().edits().map(Edits::definitions).orElse(List.of())));
     }
 
     private static CompletableFuture<Optional<ApplyReply>> answer(ApplyReply reply) {

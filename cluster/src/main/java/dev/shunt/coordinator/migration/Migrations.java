@@ -38,6 +38,7 @@ public final class Migrations {
     private final LeaderTerm term;
 
     private final Generations generations;
+    private final SpotChecks spotChecks;
     private final RequestFence fence;
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
@@ -45,7 +46,8 @@ public final class Migrations {
     private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
     private boolean swapping;
 
-    public Migrations(LeaderTerm term, Generations generations) {
+    public Migrations(LeaderTerm term, Generations generations, SpotChecks spotChecks) {
+        this.spotChecks = spotChecks;
         this.generations = generations;
         this.term = term;
         fence = new RequestFence(term);
@@ -82,7 +84,7 @@ public final class Migrations {
         Optional<Migration> held = term.state()
                 .journal()
                 .running(migration)
-                .filter(running -> running.phase() == Phase.HELD)
+                .filter(running -> running.phase() == Phase.HELD && spotChecks.lets(running))
                 .map(RunningMigration::migration);
         if (held.isEmpty() || term.ledger().isAheadOfOlderNodes()) {
             return watch(migration).thenApply(ApplyReply::of);
@@ -114,6 +116,7 @@ public final class Migrations {
     public void review() {
         Journal journal = term.state().journal();
         log.follow(journal);
+        spotChecks.review(journal, generations.isServing());
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         if (!swapping && journal.swapping().isEmpty() && !term.ledger().isAheadOfOlderNodes()) {
             journal.running().stream()
@@ -121,6 +124,7 @@ public final class Migrations {
                             running.readyToSwap() && !running.migration().hold())
                     .filter(running -> !(running.migration().needsFilling()
                             && term.ledger().lacksTwins(running.migration())))
+                    .filter(spotChecks::lets)
                     .map(running -> conclusion(running, journal))
                     .flatMap(Optional::stream)
                     .findFirst()

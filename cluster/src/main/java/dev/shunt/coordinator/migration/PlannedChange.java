@@ -17,9 +17,16 @@ import java.util.stream.Collectors;
  * @param requested the request's own edits, or if it brought none, all in which its files differ from the live graph
  * @param edits what becomes of the live definitions
  * @param undoes and {@code keeps} are as in {@link dev.shunt.change.Notices}
+ * @param unrehearsed the views that its rehearsal has not reached
  */
 record PlannedChange(
-        Plan plan, Claim claim, Edits requested, List<DefinitionEdit> edits, List<String> undoes, List<String> keeps) {
+        Plan plan,
+        Claim claim,
+        Edits requested,
+        List<DefinitionEdit> edits,
+        List<String> undoes,
+        List<String> keeps,
+        List<String> unrehearsed) {
     static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits) {
         Set<String> names = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
         return Claim.of(plan, PlanFootprint.of(live, plan, names));
@@ -27,10 +34,14 @@ record PlannedChange(
 
     /** The same change, by another plan. */
     PlannedChange carriedOutBy(Plan other, GraphVersion live) {
-        return new PlannedChange(other, claimOf(other, live, edits), requested, edits, undoes, keeps);
+        return new PlannedChange(other, claimOf(other, live, edits), requested, edits, undoes, keeps, unrehearsed);
     }
 
     PlannedChange waitingFor(Map<Long, String> migrations) {
-        return new PlannedChange(plan, claim.waitingFor(migrations), requested, edits, undoes, keeps);
+        return new PlannedChange(plan, claim.waitingFor(migrations), requested, edits, undoes, keeps, unrehearsed);
+    }
+
+    PlannedChange leavingUnrehearsed(List<String> views) {
+        return new PlannedChange(plan, claim, requested, edits, undoes, keeps, views);
     }
 }

@@ -145,12 +145,13 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
     }
 
     /** Rehearses a plan. Each one that is made in its place is held to the allowance too, as a plainer plan can be much larger. */
-    Optional<Plan> insteadOf(Plan plan, Planner planner, GraphVersion live, Function<Planner, Plan> planning) {
+    RehearsingPlanner.Rehearsed rehearse(
+            Plan plan, Planner planner, GraphVersion live, Function<Planner, Plan> planning) {
         Function<Planner, Plan> limited = other -> plan(
                 live,
                 new GraphText(live.sources()).editsTo(new GraphText(plan.next().sources())),
                 () -> planning.apply(other));
-        return new RehearsingPlanner(planner, live, limited).insteadOf(plan);
+        return new RehearsingPlanner(planner, live, limited).rehearse(plan);
     }
 
     private static Refusal refusal(String limit) {

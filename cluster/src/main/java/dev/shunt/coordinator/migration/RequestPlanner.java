@@ -58,13 +58,17 @@ final class RequestPlanner {
             MassDrop.check(live, plan.next());
         }
         List<DefinitionEdit> edits = plan.tables().isEmpty() ? List.of() : reversible(merge.edits(), live, plan.next());
+        if (!edits.isEmpty() && !request.overwrite().orElse(false)) {
+            request.author().ifPresent(merge::requireNoneUndoneBut);
+        }
         return new PlannedChange(
                 plan,
                 PlannedChange.claimOf(plan, live, edits),
                 requested,
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),
-                merge.kept());
+                merge.kept(),
+                List.of());
     }
 
     private static void requireRoomToParse(PlanRequest request, GraphVersion live) {
@@ -81,6 +85,9 @@ final class RequestPlanner {
             try {
                 return planner.plan(journal, merge.sources(), request.options());
             } catch (SqlException invalid) {
+                if (request.options().rebuilt().isPresent()) {
+                    throw invalid;
+                }
                 merge.resolve(invalid);
             }
         }

@@ -103,7 +103,8 @@ public final class Starter {
                                 .flatMap(restart -> restart.windowLeft(
                                         nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
-                Optional.of(request.options()).filter(_ -> term.shape().featureLevel() >= LEVEL_WITH_OPTIONS));
+                Optional.of(request.options()).filter(_ -> term.shape().featureLevel() >= LEVEL_WITH_OPTIONS),
+                Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()));
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 

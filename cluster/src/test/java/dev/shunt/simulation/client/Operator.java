@@ -80,7 +80,7 @@ public final class Operator {
     }
 
     public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, PlanOptions options) {
-        var plan = new PlanRequest(definition.sources(), options);
+        var plan = new PlanRequest(definition.sources(), options).overwriting(true);
         return apply(ApplyRequest.of(plan, audit.requesting(definition), "operator"))
                 .thenApply(reply -> {
                     reply.problem().ifPresent(problem -> {
@@ -127,7 +127,8 @@ public final class Operator {
     }
 
     public CompletableFuture<ApplyReply> offerPlain(String author, Optional<Long> sentAtVersion) {
-        var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, true, Optional.empty()));
+        var plan = new PlanRequest(Definition.PLAIN.sources(), new PlanOptions(false, false, true, Optional.empty()))
+                .overwriting(true);
         var request = ApplyRequest.of(plan, audit.requesting(Definition.PLAIN), author);
         return apply(request.firstSentAt(sentAtVersion));
     }
@@ -152,8 +153,8 @@ public final class Operator {
     public CompletableFuture<ApplyReply> offerView(String name, String query, PlanOptions options) {
         var sources = new ArrayList<>(Definition.PLAIN.sources());
         sources.add(new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query)));
-        return apply(
-                ApplyRequest.of(new PlanRequest(sources, options), audit.requesting(Definition.PLAIN), "operator"));
+        return apply(ApplyRequest.of(
+                new PlanRequest(sources, options).overwriting(true), audit.requesting(Definition.PLAIN), "operator"));
     }
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {

@@ -103,10 +103,8 @@ public final class Metrics {
                 name -> one(status.setAside(name).map(group -> !group.failed()).orElse(stopped.contains(name))));
         views.gauge(
                 "view_failed",
-                "Whether it is set aside until it is mended.",
-                name -> one(status.setAside(name)
-                        .filter(StatusApi.StaleViews::failed)
-                        .isPresent()));
+                "Whether every read of it fails, until it or a row is mended.",
+                name -> one(status.hasFailed(name)));
     }
 
     private void nodes(Vitals vitals) {

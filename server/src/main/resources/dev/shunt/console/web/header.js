@@ -18,7 +18,9 @@ export function header(cluster, current) {
 
 function vitals(cluster) {
   const { migration, migrations, lag_seconds, live_version, healthy } = cluster.status;
-  const [tone, health] = cluster.trouble ? ['bad', 'Out of touch'] : healthy ? ['good', 'Healthy'] : ['warn', 'Degraded'];
+  const [tone, health] = cluster.trouble ? ['bad', 'Out of touch']
+    : cluster.failures.length > 0 ? ['bad', 'Views have failed']
+    : healthy ? ['good', 'Healthy'] : ['warn', 'Degraded'];
   const queued = migrations.filter(({ phase }) => phase === 'queued').length;
   const figure = (label, value) => h('span', {}, `${label} `, h('b', {}, value));
   return [

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,9 @@ class MetricsTest {
                  "tables": [{"name": "stopped"}],
                  "phase": "filling", "elapsed_millis": 40000, "estimate": {"upper_seconds": 30, "rows_read": 100},
                  "work": [{"name": "stopped", "rows_read": 20}], "unsaved_work": [{"name": "stopped", "rows_written": 5}]}],
-               "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "feeds": []}], "set_aside": []}}
+               "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "lag_seconds": 671, "feeds": ["fed"]}],
+               "set_aside": [{"views": ["broken"], "failed": true}],
+               "failing": [{"views": ["ratio"], "error": "division by zero", "row": "(1, 0)"}]}}
             """;
 
     private final String text = Metrics.of(
@@ -56,6 +59,28 @@ class MetricsTest {
                         "shunt_migration_late 1.0",
                         "shunt_source_state{source=\"shop\",state=\"retrying\"} 1.0",
                         "shunt_source_state{source=\"shop\",state=\"streaming\"} 0.0");
+    }
+
+    @Test
+    void anAlertNamesEachViewThatFailsOrIsFarBehindItsOrigin() throws IOException {
+        var views = Map.of("ratio", ANY, "broken", ANY, "fed", ANY, "sound", ANY);
+        String scraped = Metrics.of(Optional.of(Json.read(VITALS, Vitals.class)), new Catalog(Map.of(), views));
+
+        assertThat(viewsMatching("ShuntViewFailing", scraped)).containsExactlyInAnyOrder("ratio", "broken");
+        assertThat(viewsMatching("ShuntViewBehind", scraped)).containsExactly("fed");
+    }
+
+    /** Evaluates a rule of the form {@code max by (job, view) (metric) > limit}. */
+    private static List<String> viewsMatching(String alert, String scraped) throws IOException {
+        Matcher rule = Pattern.compile(alert + "\\s+expr: max by \\(job, view\\) \\((\\w+)\\) > (\\d+)\n")
+                .matcher(Files.readString(Path.of("deploy/alerts.yml")));
+        assertThat(rule.find()).as("the rule %s", alert).isTrue();
+        return Pattern.compile(rule.group(1) + "\\{view=\"(\\w+)\"} (\\S+)")
+                .matcher(scraped)
+                .results()
+                .filter(series -> Double.parseDouble(series.group(2)) > Double.parseDouble(rule.group(2)))
+                .map(series -> series.group(1))
+                .toList();
     }
 
     @Test

@@ -19,7 +19,7 @@ export function clusterPage(cluster) {
   return { element, render };
 }
 
-function summary({ status, vitals }) {
+function summary({ status, vitals, failures }) {
   return h('div.card', {},
     facts(
       ['Coordinator', `node ${status.coordinator}`],
@@ -30,7 +30,7 @@ function summary({ status, vitals }) {
       ['Rows waiting', amount(vitals.flow.unpublished_rows)],
       ['Fenced steps', vitals.fenced_steps]),
     !vitals.serving && h('p.problem', {}, 'The shards are recovering. Reads wait until they have.'),
-    vitals.failing_checks > 0 && h('p.problem', {}, 'A row makes a view fail. Reading that view shows the row.'));
+    failures.map(({ views, reason }) => h('p.problem', {}, `Every read of ${views.join(', ')} fails: ${reason}.`)));
 }
 
 function charts({ samples, vitals, migrations, ingest }) {

@@ -33,8 +33,9 @@ function vitals(cluster, name) {
   const { stopped, seconds } = cluster.lagOf(name);
   const size = cluster.sizeOf(name);
   const stored = size?.bytes > 0 || size?.rows === 0;
+  const failure = cluster.failureOf(name);
   return facts(
-    [stopped ? 'Catching up' : 'Lag', duration(seconds)],
+    failure ? ['Failed', failure.reason] : [stopped ? 'Catching up' : 'Lag', duration(seconds)],
     ['Rows, about', size ? amount(size.rows) : '…'],
     ['Stored', !size ? '…' : stored ? bytes(size.bytes) : 'nothing']);
 }

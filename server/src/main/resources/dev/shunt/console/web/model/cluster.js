@@ -72,6 +72,18 @@ export class Cluster {
     return recent.length < 2 ? 0 : rate(recent[0], recent.at(-1));
   }
 
+  /** The groups of views that give an error on every read, each with the reason. */
+  get failures() {
+    return [
+      ...this.status.failing.map(({ views, error, row }) => ({ views, reason: `${error} for the row ${row}` })),
+      ...this.status.set_aside.filter((group) => group.failed),
+    ];
+  }
+
+  failureOf(name) {
+    return this.failures.find(({ views }) => views.includes(name));
+  }
+
   lagOf(name) {
     const { catching_up, migrations, lag_seconds } = this.status;
     const migration = migrations.find(({ tables }) => tables.some((table) => table.name === name));

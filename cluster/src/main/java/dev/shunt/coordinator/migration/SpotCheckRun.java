@@ -1,0 +1,140 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.VersionReader;
+import dev.shunt.rehearsal.SpotCheck;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt to compare a migration's unrehearsed views, at one point and within fixed limits. See journal/spot-checks.md. */
+record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, VersionReader reader) {
+    private static final Logger LOG = LoggerFactory.getLogger(SpotCheckRun.class);
+
+    /** The rows are the bound that is meant to apply. The time is for a join that pairs few of many rows, or a stuck shard. */
+    private record Limit(long rows, Duration time) {}
+
+    private static final Limit AFTER_A_BUILD = new Limit(100_000, Duration.ofSeconds(5));
+    private static final Limit WITHOUT_A_BUILD = new Limit(10_000, Duration.ofMillis(500));
+
+    /** They mostly wait for the shards. */
+    private static final int VIEWS_AT_ONCE = 4;
+
+    /** Whether the epoch has all the new state, beside the version that was live when this began. */
+    boolean canRead(Publication epoch) {
+        Migration migration = running.migration();
+        return epoch.version() == journal.live().number()
+                && (migration.hold()
+                        ? epoch.held().contains(migration.id())
+                        : !migration.needsFilling() || epoch.filled().contains(migration.id()));
+    }
+
+    /** Blocks. Gives the reason to roll back, if there is one, and throws if the point was lost before that was known. */
+    Optional<String> findDifference() {
+        long start = System.nanoTime();
+        List<String> names = running.migration().unrehearsed().orElseThrow();
+        GraphVersion next = journal.versionAfter(running);
+        List<ViewDefinition> views = planner.read(next.sources()).views().stream()
+                .filter(view -> names.contains(view.name()))
+                .sorted(Comparator.comparingInt(view -> names.indexOf(view.name())))
+                .toList();
+        var outcomes = new ConcurrentHashMap<String, SpotCheck.Outcome>();
+        try (Snapshot snapshot = reader.read(next, this::canRead)
+                .orElseThrow(() -> new SqlException(SqlState.SERIALIZATION_FAILURE, "the cluster has moved on"))) {
+            Optional<Throwable> trouble = compare(views, next, snapshot, outcomes);
+            Optional<String> difference = names.stream()
+                    .flatMap(view -> inWords(view, outcomes.get(view)))
+                    .findFirst();
+            if (difference.isEmpty() && trouble.isPresent()) {
+                throw new IllegalStateException(trouble.get());
+            }
+            List<String> undecided = names.stream()
+                    .filter(view -> outcomes.getOrDefault(view, new SpotCheck.Outcome.Undecided())
+                            instanceof SpotCheck.Outcome.Undecided)
+                    .toList();
+            LOG.info(
+                    "migration {}: compared {} of {} unrehearsed views on real keys in {} ms; undecided: {}",
+                    running.migration().id(),
+                    names.size() - undecided.size(),
+                    names.size(),
+                    Duration.ofNanos(System.nanoTime() - start).toMillis(),
+                    undecided);
+            return difference;
+        }
+    }
+
+    /** Gives what one of the comparisons threw, if any did. */
+    private Optional<Throwable> compare(
+            List<ViewDefinition> views, GraphVersion next, Snapshot snapshot, Map<String, SpotCheck.Outcome> outcomes) {
+        Limit limit = running.migration().needsFilling() ? AFTER_A_BUILD : WITHOUT_A_BUILD;
+        var check = new SpotCheck(snapshot, completeStores(next, snapshot), limit.rows);
+        var tasks = new ArrayList<Callable<SpotCheck.Outcome>>();
+        views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), check.compare(view))));
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                VIEWS_AT_ONCE, Thread.ofPlatform().name("spot-check").daemon().factory())) {
+            return threads.invokeAll(tasks, limit.time.toMillis(), TimeUnit.MILLISECONDS).stream()
+                    .filter(task -> task.state() == Future.State.FAILED)
+                    .map(Future::exceptionNow)
+                    .findFirst();
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            return Optional.of(interrupted);
+        }
+    }
+
+    /** A new table's come only with the swap. Those that are set aside, or in the middle of a large load, lack writes. */
+    private Set<StoreId> completeStores(GraphVersion next, Snapshot snapshot) {
+        Migration migration = running.migration();
+        Map<StoreId, Store> inForce = (migration.hold() || migration.needsFilling()
+                        ? journal.dataflow()
+                        : journal.live().dataflow())
+                .storesById();
+        var complete = new HashSet<StoreId>();
+        next.dataflow().stores().stream()
+                .filter(store -> inForce.containsKey(store.id())
+                        && new Dataflow(List.of(inForce.get(store.id()))).includes(new Dataflow(List.of(store))))
+                .forEach(store -> complete.add(store.id()));
+        snapshot.setAside().forEach(group -> group.stores().forEach(complete::remove));
+        snapshot.unfinishedLoad().stream()
+                .flatMap(load -> load.unreadable().stream())
+                .flatMap(name -> next.catalog().relations().get(name).stores())
+                .forEach(complete::remove);
+        return complete;
+    }
+
+    private static Stream<String> inWords(String view, SpotCheck.Outcome outcome) {
+        return outcome instanceof SpotCheck.Outcome.Different(String problem)
+                ? Stream.of(
+                        ("on real rows the new %s differs from its SQL: %s. This is a bug in Shunt; please report it."
+                                        + " If shunt verify finds a live view wrong, shunt rebuild mends that. Otherwise apply"
+                                        + " with --full-refresh, or word the view differently")
+                                .formatted(view, problem))
+                : Stream.empty();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.VersionReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a migration from its swap until the views that its rehearsal did not reach have been compared on real keys, and rolls
+ * it back if one differs. The check starts with the first epoch that has the new state, and so runs while the checkpoint is
+ * written that the swap waits for anyway. Passing is not logged: a new coordinator checks again.
+ */
+public final class SpotChecks {
+    private static final Logger LOG = LoggerFactory.getLogger(SpotChecks.class);
+
+    /** A check that keeps losing its point must not keep a change from ending. */
+    private static final int MOST_ATTEMPTS = 5;
+
+    /** A migration that is planned again has other stores, and so takes other numbers. */
+    private record PlanId(long migration, int nextFreeNumber) {
+        static PlanId of(RunningMigration running) {
+            return new PlanId(
+                    running.migration().id(), running.migration().plan().nextFreeNumber());
+        }
+    }
+
+    private final LeaderTerm term;
+    private final Planner planner;
+    private final Optional<VersionReader> reader;
+
+    private final Set<PlanId> underWay = new HashSet<>();
+    private final Set<PlanId> passed = new HashSet<>();
+    private final Map<PlanId, Integer> attempts = new HashMap<>();
+    private final Map<PlanId, String> differences = new HashMap<>();
+
+    public SpotChecks(LeaderTerm term, Planner planner, Optional<VersionReader> reader) {
+        this.term = term;
+        this.planner = planner;
+        this.reader = reader;
+    }
+
+    /** Whether the migration may swap, as far as these checks go. */
+    boolean lets(RunningMigration running) {
+        return !needsCheck(running) || passed.contains(PlanId.of(running));
+    }
+
+    void review(Journal journal, boolean serving) {
+        passed.removeIf(plan -> journal.running(plan.migration).isEmpty());
+        attempts.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
+        differences.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
+        for (RunningMigration running : journal.running()) {
+            PlanId plan = PlanId.of(running);
+            if (lets(running) || underWay.contains(plan)) {
+                continue;
+            }
+            if (differences.containsKey(plan)) {
+                rollBack(plan);
+                continue;
+            }
+            var run = new SpotCheckRun(journal, running, planner, reader.orElseThrow());
+            // An edit that builds nothing may be what lets the shards serve again.
+            if (run.canRead(term.ledger().latest())
+                    && (serving || !running.migration().needsFilling())) {
+                start(plan, run);
+            }
+        }
+    }
+
+    /** New tables have no rows to compare, and the cluster's own rebuilds have no old rows that could be served instead. */
+    private boolean needsCheck(RunningMigration running) {
+        Migration migration = running.migration();
+        return reader.isPresent()
+                && migration.unrehearsed().isPresent()
+                && !running.swapped()
+                && !running.isUndoing()
+                && !migration.footprint().readStores().isEmpty()
+                && (!migration.edits().isEmpty() || migration.rebuiltOnRequest().isPresent());
+    }
+
+    private void start(PlanId plan, SpotCheckRun run) {
+        underWay.add(plan);
+        term.await(
+                CompletableFuture.supplyAsync(run::findDifference, Thread.ofVirtual()::start),
+                difference -> {
+                    underWay.remove(plan);
+                    difference.ifPresentOrElse(why -> differences.put(plan, why), () -> passed.add(plan));
+                },
+                failure -> {
+                    LOG.warn("could not compare the views of migration {} on real keys", plan.migration, failure);
+                    if (attempts.merge(plan, 1, Integer::sum) == MOST_ATTEMPTS) {
+                        passed.add(plan);
+                    }
+                    term.loop().schedule(LeaderTerm.TICK, () -> underWay.remove(plan));
+                });
+    }
+
+    private void rollBack(PlanId plan) {
+        underWay.add(plan);
+        term.afterwards(
+                term.append(new Step.RollBack(
+                        plan.migration, differences.get(plan), term.loop().wallMillis())),
+                () -> underWay.remove(plan));
+    }
+}

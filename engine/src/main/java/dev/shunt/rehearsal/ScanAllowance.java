@@ -1,0 +1,57 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The stored rows that one {@link SpotCheck} may still read, for all its views together. Safe from any thread. */
+final class ScanAllowance {
+    /** A request to one shard takes about as long as reading this many rows. */
+    private static final int ROWS_FOR_A_LOOKUP = 100;
+
+    /** Every node computes a first page, however few rows are pulled. */
+    private static final int ROWS_FOR_A_SCAN = 1_000;
+
+    /** So that one large input does not use up what the other views need. */
+    private static final int SHARES = 4;
+
+    private final long mostOfOneScan;
+    private final AtomicLong left;
+
+    /** Sources that a scan has found too large. Later scans get only their first rows. */
+    private final Set<List<StoreId>> large = ConcurrentHashMap.newKeySet();
+
+    ScanAllowance(long rows) {
+        left = new AtomicLong(rows);
+        mostOfOneScan = rows / SHARES;
+    }
+
+    /** Pays for opening a scan, and gives what to run for each of its rows. Both throw a {@link SqlException} at the limit. */
+    Runnable open(Source source, boolean byKey) {
+        take(byKey ? ROWS_FOR_A_LOOKUP : ROWS_FOR_A_SCAN);
+        List<StoreId> stores = source.stores().toList();
+        var own = new AtomicLong(!byKey && large.contains(stores) ? ROWS_FOR_A_SCAN : mostOfOneScan);
+        return () -> {
+            if (own.decrementAndGet() < 0) {
+                large.add(stores);
+                throw exceeded();
+            }
+            take(1);
+        };
+    }
+
+    private void take(int rows) {
+        if (left.addAndGet(-rows) < 0) {
+            throw exceeded();
+        }
+    }
+
+    private static SqlException exceeded() {
+        return new SqlException(SqlState.OUT_OF_MEMORY, "too many rows for a spot check");
+    }
+}

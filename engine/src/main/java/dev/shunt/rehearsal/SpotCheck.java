@@ -1,0 +1,162 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.algebra.rewrite.PushDownFilters;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.BackgroundGuard;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.inspect.Definitions;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares views of a version that is built, but not live, with a plain evaluation of their SQL on a few real keys.
+ *
+ * <p>A view's key is those of its columns by which its inputs can be filtered, such as {@code shop} in
+ * {@code SELECT shop, sum(amount) ... GROUP BY shop}. Keys come from the view's first rows and from the plain evaluation's,
+ * so both surplus and missing rows show. Both sides are read at one point and under one filter, so a check can miss a
+ * difference but never makes one up. Safe from any thread.
+ */
+public final class SpotCheck {
+    public sealed interface Outcome {
+        record Same() implements Outcome {}
+
+        /** It has no rows, fails on one, needs more than the allowance, or may have other answers. */
+        record Undecided() implements Outcome {}
+
+        record Different(String problem) implements Outcome {}
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(SpotCheck.class);
+
+    private static final int KEYS_FROM_EACH_SIDE = 4;
+
+    private final Snapshot snapshot;
+    private final Set<StoreId> complete;
+    private final long mostRows;
+    private final Snapshot bounded;
+
+    /**
+     * @param snapshot has the new version's catalog
+     * @param complete the stores that have all their rows in it
+     * @param mostRows how many stored rows all comparisons together may read. Confirming a difference takes more
+     */
+    public SpotCheck(Snapshot snapshot, Set<StoreId> complete, long mostRows) {
+        this.snapshot = snapshot;
+        this.complete = complete;
+        this.mostRows = mostRows;
+        bounded = bounded(Optional.empty());
+    }
+
+    /** @throws SqlException if the snapshot has lost its point */
+    public Outcome compare(ViewDefinition view) {
+        try {
+            return new BackgroundGuard(Sandbox.MEMORY, () -> false).call(() -> compareOnKeys(view));
+        } catch (SqlException failure) {
+            rethrowIfLost(failure);
+            LOG.debug("could not compare {}: {}", view.name(), failure.getMessage());
+        } catch (BackgroundGuard.Overrun tooMuch) {
+            LOG.debug("could not compare {}", view.name(), tooMuch);
+        }
+        return new Outcome.Undecided();
+    }
+
+    private Outcome compareOnKeys(ViewDefinition view) {
+        Relation definition = Definitions.atTimeOf(bounded, view.query());
+        var stored = new Relation.Scan(view.name(), definition.types());
+        List<Object[]> examples = Lists.concatenate(firstRows(stored), firstRows(definition));
+        if (examples.isEmpty()) {
+            return new Outcome.Undecided();
+        }
+        List<Expression> keys = Definitions.filterableColumns(definition).stream()
+                .map(column -> among(examples, column))
+                .toList();
+        Relation plain = Relations.filter(definition, keys);
+        List<Object[]> expected = rowsOf(plain, bounded);
+        RowDifference difference = RowDifference.between(expected, rowsOf(Relations.filter(stored, keys), bounded));
+        if (difference.isEmpty()) {
+            return new Outcome.Same();
+        }
+        return hasOtherAnswers(plain, expected)
+                ? new Outcome.Undecided()
+                : new Outcome.Different(difference.describe());
+    }
+
+    /** As many as come within the allowance. */
+    private List<Object[]> firstRows(Relation query) {
+        var first = new ArrayList<Object[]>();
+        try (RowCursor rows = run(query, bounded)) {
+            for (Object[] row = rows.next();
+                    row != null;
+                    row = first.size() < KEYS_FROM_EACH_SIDE ? rows.next() : null) {
+                first.add(row);
+            }
+        } catch (SqlException failure) {
+            rethrowIfLost(failure);
+        }
+        return first;
+    }
+
+    /** Whether the column has one of the values that it has in these rows. */
+    private static Expression among(List<Object[]> rows, Expression.Column column) {
+        List<Expression> values = rows.stream()
+                .map(row -> row[column.index()])
+                .filter(value -> value != null)
+                .<Expression>map(value -> new Expression.Constant(value, column.type()))
+                .distinct()
+                .toList();
+        Expression isNull = Calls.of(Function.IS_NULL, column);
+        if (values.isEmpty()) {
+            return isNull;
+        }
+        Expression listed = Calls.of(Function.IN, Lists.concatenate(List.of(column), values));
+        return rows.stream().anyMatch(row -> row[column.index()] == null)
+                ? Calls.of(Function.OR, listed, isNull)
+                : listed;
+    }
+
+    /** Whether SQL leaves the answer open: an order has ties, or the answer depends on the order in which rows are read. */
+    private boolean hasOtherAnswers(Relation plain, List<Object[]> answer) {
+        return Definitions.ties(PushDownFilters.apply(plain))
+                        .anyMatch(
+                                ties -> !rowsOf(ties, bounded(Optional.empty())).isEmpty())
+                || IntStream.range(0, PlainEvaluation.OTHER_ORDERS)
+                        .mapToObj(seed -> rowsOf(plain, bounded(Optional.of(new Random(seed)))))
+                        .anyMatch(other -> !RowDifference.between(answer, other).isEmpty());
+    }
+
+    private Snapshot bounded(Optional<Random> order) {
+        return new BoundedSnapshot(snapshot, complete, new ScanAllowance(mostRows), order);
+    }
+
+    private static List<Object[]> rowsOf(Relation query, Snapshot rows) {
+        return PlainEvaluation.rowsOf(run(query, rows));
+    }
+
+    private static RowCursor run(Relation query, Snapshot rows) {
+        return new QueryRunner(new MemoryAllowance(PlainEvaluation.MOST_BYTES)).run(query, List.of(), rows);
+    }
+
+    private static void rethrowIfLost(SqlException failure) {
+        if (failure.state() == SqlState.SERIALIZATION_FAILURE) {
+            throw failure;
+        }
+    }
+}

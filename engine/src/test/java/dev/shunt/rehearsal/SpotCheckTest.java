@@ -1,0 +1,143 @@
+package dev.shunt.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.database.Snapshot;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.rehearsal.SpotCheck.Outcome;
+import dev.shunt.testing.EngineRig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shop 0 has more orders than any rehearsal makes up. A wrong plan is stood in for by that of other SQL, or a damaged one. */
+class SpotCheckTest {
+    private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
+    private static final String TABLES = """
+            CREATE TABLE orders (id INT PRIMARY KEY, shop INT, amount INT);
+            CREATE TABLE shops (shop INT PRIMARY KEY, town TEXT);
+            """;
+    private static final String LARGE =
+            "SELECT shop, sum(amount) FROM orders WHERE %s GROUP BY shop HAVING count(*) > 16500";
+    private static final int ORDERS = 18_000;
+    private static final int ENOUGH_ROWS = 100_000;
+
+    private final Planner planner = new Planner();
+    private final EngineRig rig = EngineRig.inMemory(2, 4, 1);
+
+    private Plan live;
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void aWrongPatchBehindAHugeGroupPassesItsRehearsalAndIsCaught() {
+        start(LARGE.formatted("true"));
+        String edited = LARGE.formatted("amount <> 7");
+        Plan wrong = RehearsingPlannerTest.withoutRetractions(plan(edited));
+        var rehearser = new Rehearser(live.next(), wrong, planner.read(graph(edited)));
+
+        assertThat(rehearser.rehearse(Duration.ofMinutes(1))).isInstanceOf(RehearsalOutcome.Passed.class);
+        assertThat(rehearser.unreached()).containsExactly("v");
+        assertThat(check(edited, wrong, ENOUGH_ROWS))
+                .isEqualTo(new Outcome.Different("it lacks ('0', '840310') and has too many of ('0', '841500')"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"count(*) > 17000, count(*) > 16500", "count(*) > 16500, count(*) > 17000"})
+    void missingAndSurplusRowsAreBothCaught(String planned, String wanted) {
+        start("TABLE shops");
+        String view = "SELECT shop FROM orders GROUP BY shop HAVING ";
+
+        assertThat(check(view + wanted, plan(view + planned), ENOUGH_ROWS)).isInstanceOf(Outcome.Different.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT shop, sum(amount) FROM orders GROUP BY shop HAVING count(*) > 16500",
+                "SELECT id, town FROM orders LEFT JOIN shops USING (shop)",
+                "SELECT town, avg(amount) FROM orders LEFT JOIN shops USING (shop) GROUP BY town",
+                "SELECT nullif(shop, 0) AS k, count(*) FROM orders WHERE shop < 2 GROUP BY 1",
+                "SELECT count(*), max(amount) FROM orders",
+                "SELECT shop, town, rank() OVER (ORDER BY town) FROM shops",
+                "SELECT shop FROM shops EXCEPT SELECT shop FROM orders"
+            })
+    void aRightPlanPasses(String view) {
+        start("TABLE shops");
+
+        assertThat(check(view, plan(view), ENOUGH_ROWS)).isEqualTo(new Outcome.Same());
+    }
+
+    @Test
+    void anOrderThatLeavesAChoiceIsNoDifference() {
+        start("TABLE shops");
+        String view = "SELECT shop, row_number() OVER (ORDER BY %s) FROM shops";
+
+        assertThat(check(view.formatted("shop / 100"), plan(view.formatted("shop DESC")), ENOUGH_ROWS))
+                .isEqualTo(new Outcome.Undecided());
+    }
+
+    @Test
+    void aViewIsComparedByKeyThoughItsTablesAreFarLargerThanTheAllowance() {
+        start("TABLE shops");
+        String view = "SELECT id, a.amount + %d AS due, b.shop FROM orders a JOIN orders b USING (id)";
+
+        assertThat(check(view.formatted(1), plan(view.formatted(2)), ORDERS / 2))
+                .isInstanceOf(Outcome.Different.class);
+    }
+
+    @Test
+    void aViewThatNeedsMoreRowsThanTheAllowanceIsUndecided() {
+        start("TABLE shops");
+        String view = "SELECT shop, sum(amount) FROM orders WHERE amount = 7 GROUP BY shop";
+
+        assertThat(check(view, plan(view), ORDERS)).isEqualTo(new Outcome.Undecided());
+    }
+
+    private void start(String view) {
+        live = planner.plan(GraphVersion.EMPTY, graph(view), OPTIONS, 1);
+        rig.fill(live.transition(), 1_000);
+        var tables = live.next().catalog().tables();
+        rig.write(
+                live.next().dataflow(),
+                LongStream.range(0, ORDERS)
+                        .mapToObj(id ->
+                                EngineRig.upsert(tables.get("orders"), id, id < 17_000 ? 0 : id % 20 + 1, id % 100))
+                        .toList());
+        rig.write(
+                live.next().dataflow(),
+                LongStream.range(0, 30)
+                        .mapToObj(shop -> EngineRig.upsert(tables.get("shops"), shop, "town " + shop % 4))
+                        .toList());
+    }
+
+    private Plan plan(String view) {
+        return planner.plan(live.next(), graph(view), OPTIONS, live.nextFreeNumber());
+    }
+
+    private Outcome check(String wanted, Plan plan, long rows) {
+        rig.fill(plan.transition(), 10_000);
+        ViewDefinition view = planner.read(graph(wanted)).views().getFirst();
+        try (Snapshot snapshot = rig.snapshot(plan.next().catalog())) {
+            return new SpotCheck(snapshot, plan.transition().storesById().keySet(), rows).compare(view);
+        }
+    }
+
+    private static List<SourceFile> graph(String view) {
+        return List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + view));
+    }
+}
