@@ -45,8 +45,14 @@ public record QueuedMigration(
         boolean fullRefresh = migration.options().fullRefresh();
         // Its share is in the restart. Its limits have been judged, and what was admitted is not stopped for passing
         // them.
-        var options =
-                new PlanOptions(fullRefresh, false, true, Optional.empty(), next.retainMillis(), migration.hold());
+        var options = new PlanOptions(
+                fullRefresh,
+                false,
+                true,
+                Optional.empty(),
+                next.retainMillis(),
+                migration.hold(),
+                migration.rebuiltOnRequest());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),
