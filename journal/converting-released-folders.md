@@ -33,11 +33,21 @@ That is a promise as in Paxos. A node that has made it stays with its attempt un
 - **A majority of the voters would do.** It does for Raft, but the promise check has a fault in which one disk is an old copy, one node is behind, and only the third has a write.
   An ordinary restart waits for the third, and so does this. An empty node can stand in.
 - **An empty ledger could count as "no import".** A node with an empty disk that won the first election would then have told all others to delete their old files. They wait for the step itself.
+- **All views could be one group.** A view that had failed would fail again, and take the group down. It now gets a group of its own. If it is computed from other views' stores that does not help, as
+  a rebuild takes in all below them, so such a cluster is refused until the view is mended or dropped.
 - **Nodes could ask each other over the cluster's transport.** Those of different foundings do not talk. A visitor's transport, which only dials, is admitted by all.
 - **The new data could move into place when the import ends.** The running node has its paths open, so it moves at the next start.
 
 ## What it costs
-MEASURED
+One run of `parcels` at 5M rows, made by `3e0d3305`, with three nodes of 3 GB sharing four cores of a busy machine:
+
+| | Conversion | The old release, for comparison |
+|---|--:|--:|
+| From `shunt up` until writes are taken | 29 s, of which the rows took 18 | Loading by `COPY`: 18 s |
+| Then until all views are built | 43 s | First build: 59 s |
+| One node's folder | 466 MB before, and at most 671 MB, sampled each second | |
+
+Every table had the same checksum, and `verify` found all 63 views right. The check for room asks for three times the tables' bytes, which is a guess with slack, and a disk that fills anyway only stalls the import.
 
 Every source reads its tables again, as no record shows whether an old build spoilt their rows. Commit points begin again at 0; carrying them on would have touched the backlog,
 the first checkpoint and the first publication for a number that only `status` shows.

@@ -488,7 +488,7 @@ public final class Ledger implements LogApplier {
         Verdict verdict = moveTo(Optional.of(state.importing(step)));
         importStage = Import.Stage.RUNNING;
         chronicle = step.chronicle();
-        setAside = SetAsides.ofImported(step.journal().live(), step.atMillis());
+        setAside = SetAsides.after(step);
         return verdict;
     }
 

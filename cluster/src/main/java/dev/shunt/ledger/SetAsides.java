@@ -37,17 +37,28 @@ import java.util.stream.Stream;
 public record SetAsides(List<SetAside> all) {
     static final SetAsides NONE = new SetAsides(List.of());
 
-    /** All that a version derives from its tables. */
-    static SetAsides ofImported(GraphVersion version, long atMillis) {
-        List<StoreId> derived = version.dataflow().stores().stream()
-                .filter(Store.Derived.class::isInstance)
+    /** All that the imported version derives from its tables. */
+    static SetAsides after(Step.BeginImport step) {
+        List<StoreId> rest = step.journal().live().dataflow().stores().stream()
+                .filter(store ->
+                        store instanceof Store.Derived && !step.failed().contains(store.id()))
                 .map(Store::id)
                 .toList();
-        String reason = "an upgrade builds all views again";
-        return derived.isEmpty()
-                ? NONE
-                : new SetAsides(
-                        List.of(new SetAside(derived, SetAside.Cause.IMPORTED, reason, atMillis, Optional.empty())));
+        return new SetAsides(Stream.of(
+                        new SetAside(
+                                step.failed(),
+                                SetAside.Cause.TOO_LARGE,
+                                "it had failed before an upgrade",
+                                step.atMillis(),
+                                Optional.empty()),
+                        new SetAside(
+                                rest,
+                                SetAside.Cause.IMPORTED,
+                                "an upgrade builds all views again",
+                                step.atMillis(),
+                                Optional.empty()))
+                .filter(group -> !group.stores().isEmpty())
+                .toList());
     }
 
     /** What the shards must keep, in place of the journal's dataflow. */

@@ -52,8 +52,13 @@ public sealed interface Step {
 
     record AbandonLoad(long load) implements Step {}
 
-    /** The first step of an {@link Import}. No store but the tables is computed until its views are built afterwards. */
-    record BeginImport(ClusterShape shape, Users users, Journal journal, Chronicle chronicle, long atMillis)
+    /**
+     * The first step of an {@link Import}. No store but the tables is computed until its views are built afterwards.
+     *
+     * @param failed stores that could not be computed before, and must not keep the others from being built
+     */
+    record BeginImport(
+            ClusterShape shape, Users users, Journal journal, Chronicle chronicle, List<StoreId> failed, long atMillis)
             implements Step {}
 
     /** Void unless a checkpoint holds all writes. The source offsets replace the importer's. */

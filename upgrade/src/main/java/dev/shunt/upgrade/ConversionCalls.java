@@ -34,8 +34,11 @@ final class ConversionCalls {
 
     record ShardRows(ShardCopy copy, BaseRows rows) {}
 
-    /** @param faults why its other copies cannot be used */
-    record Holdings(List<Held> held, List<String> faults, long freeBytes) {}
+    /**
+     * @param faults why its other copies cannot be used
+     * @param isAhead whether one has a later checkpoint, which the log would have recorded if it were whole
+     */
+    record Holdings(List<Held> held, List<String> faults, boolean isAhead, long freeBytes) {}
 
     record Held(ShardCopy copy, long bytes) {}
 

@@ -43,23 +43,28 @@ final class Inventory {
     private final List<Copy> copies = new ArrayList<>();
 
     /** Asks the nodes, which must not be of another cluster. */
-    Inventory(
-            Transport transport, Headcount headcount, Collection<NodeId> nodes, Provenance provenance, BaseRows rows) {
+    Inventory(Transport transport, Headcount headcount, Collection<NodeId> nodes, Provenance provenance, BaseRows rows)
+            throws Unconvertible {
         this.transport = transport;
         this.headcount = headcount;
         this.rows = rows;
         Map<NodeId, CompletableFuture<Holdings>> answers = nodes.stream()
                 .collect(Collectors.toMap(node -> node, node -> transport.call(node, ConversionCalls.HOLDINGS, rows)));
         answers.forEach((node, answer) -> holdings.put(node, answer.join()));
-        holdings.forEach((node, own) -> {
+        for (NodeId node : holdings.keySet()) {
+            Holdings own = holdings.get(node);
             boolean proven = headcount.standings().get(node).provenance().to(provenance) == Kinship.SAME;
+            if (proven && own.isAhead()) {
+                throw new Unconvertible("the log lacks writes that %s has saved, so the voters' disks are old copies%s"
+                        .formatted(node, listOf(own.faults().stream())));
+            }
             own.held()
                     .forEach(held -> copies.add(new Copy(
                             node,
                             held.copy(),
                             held.bytes(),
                             proven && !held.copy().doubted())));
-        });
+        }
     }
 
     /** Throws unless every shard has a copy, and every node has room for its share. */
@@ -124,10 +129,8 @@ final class Inventory {
 
     /** @param damage what was found in its copies as they were read */
     IOException lackOf(int shard, List<String> damage) {
-        String faults = Stream.concat(
-                        damage.stream(), holdings.values().stream().flatMap(own -> own.faults().stream()))
-                .map(fault -> "\n  " + fault)
-                .collect(Collectors.joining());
+        String faults = listOf(
+                Stream.concat(damage.stream(), holdings.values().stream().flatMap(own -> own.faults().stream())));
         return lackOf(
                 headcount,
                 "no node has a copy of shard %s that is sound, and known to be this cluster's%s"
@@ -139,6 +142,10 @@ final class Inventory {
         return headcount.absent().isEmpty()
                 ? new Unconvertible(what)
                 : new IOException("%s must start, as %s".formatted(headcount.absent(), what));
+    }
+
+    private static String listOf(Stream<String> faults) {
+        return faults.map(fault -> "\n  " + fault).collect(Collectors.joining());
     }
 
     private List<Copy> of(int shard) {

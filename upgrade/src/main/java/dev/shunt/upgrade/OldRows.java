@@ -61,6 +61,7 @@ final class OldRows implements AutoCloseable {
     private Holdings holdings(BaseRows rows) throws IOException {
         var held = new ArrayList<Held>();
         var faults = new ArrayList<String>();
+        boolean isAhead = false;
         for (ShardCopy copy : old.shards()) {
             try (ReleasedReplica replica = open(new ShardRows(copy, rows))) {
                 held.add(new Held(
@@ -68,9 +69,10 @@ final class OldRows implements AutoCloseable {
                         rows.tables().stream().mapToLong(replica::diskBytes).sum()));
             } catch (UnreadableFolderException fault) {
                 faults.add(fault.getMessage());
+                isAhead |= fault.reason() == UnreadableFolderException.Reason.AHEAD && !copy.doubted();
             }
         }
-        return new Holdings(held, faults, folder.freeBytes());
+        return new Holdings(held, faults, isAhead, folder.freeBytes());
     }
 
     private Digest digest(ShardRows request) throws IOException {

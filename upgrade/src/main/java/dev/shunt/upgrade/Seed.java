@@ -5,8 +5,13 @@ import static dev.shunt.upgrade.OldRecords.as;
 import dev.shunt.admin.Json;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.node.NodeSettings;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Refusal;
 import dev.shunt.security.Users;
 import dev.shunt.sources.sink.SourceRecord;
@@ -17,9 +22,12 @@ import dev.shunt.upgrade.released.CommittedTail;
 import dev.shunt.upgrade.released.ReleasedState;
 import dev.shunt.upgrade.released.ReleasedTable;
 import dev.shunt.value.SqlException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -37,14 +45,15 @@ record Seed(
 
     static Seed of(ReleasedState old, NodeSettings settings) throws Unconvertible {
         try {
+            Journal journal = new CarriedJournal(old).journal();
             var begin = new Step.BeginImport(
                     shapeOf(old.shape(), settings).atFeatureLevel(Format.featureLevel()),
                     as(Users.class, old.users()),
-                    new CarriedJournal(old).journal(),
+                    journal,
                     OldRecords.chronicle(old.history()),
+                    storesOf(old.failedViews(), journal.live()),
                     System.currentTimeMillis());
-            Map<String, Catalog.Writable> live =
-                    begin.journal().live().catalog().tables();
+            Map<String, Catalog.Writable> live = journal.live().catalog().tables();
             // The clock's table goes if no view needs it any more.
             List<ReleasedTable> kept = old.live().tables().stream()
                     .filter(table -> live.containsKey(table.name()))
@@ -62,6 +71,21 @@ record Seed(
             throw new Unconvertible("this release does not accept its graph. Change that under the old one first: "
                     + refusal.getMessage());
         }
+    }
+
+    /** Views are built together with all below their stores, so one that fails again would take those above it down. */
+    static List<StoreId> storesOf(Set<String> failedViews, GraphVersion live) throws Unconvertible {
+        List<StoreId> own = Downstream.neededOnlyBy(failedViews, live);
+        List<StoreId> others = live.dataflow().stores().stream()
+                .filter(store -> store instanceof Store.Derived && !own.contains(store.id()))
+                .map(Store::id)
+                .toList();
+        if (!Collections.disjoint(own, Downstream.of(others, List.of(live.dataflow())))) {
+            throw new Unconvertible(("the views %s have failed, and are computed from state that others use."
+                            + " Mend or drop them under the old release first")
+                    .formatted(new TreeSet<>(failedViews)));
+        }
+        return own;
     }
 
     /** With the old version, but at this release's feature level. */
