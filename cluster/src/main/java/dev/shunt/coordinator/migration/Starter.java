@@ -101,7 +101,8 @@ public final class Starter {
                                 .flatMap(restart -> restart.windowLeft(
                                         nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
-                request.options());
+                request.options(),
+                Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()));
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 
