@@ -2,7 +2,7 @@
 
 **The problem.** The storage engine is about to be replaced, and a folder of `40f579d` or `3e0d3305` must still open. About 2,500 lines kept old builds running
 beside new ones, and four known issues came from trusting state that those had derived. So the new release reads only what cannot be computed again,
-with [a frozen reader](README.md), and the cluster stops once. This entry is about how that data gets into a running cluster without a moment at which a crash loses it.
+with [a frozen reader](reading-released-folders.md), and the cluster stops once. This entry is about how that data gets into a running cluster without a moment at which a crash loses it.
 
 ## Where the rows go
 | Option | Why not, or why |
