@@ -152,7 +152,7 @@ class LargeTransactionIT {
                 var threads = Executors.newSingleThreadExecutor();
                 Statement statement = other.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copyAndLock(large, 5 * ROWS);
+                copy(large, 0, 5 * ROWS);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -175,7 +175,7 @@ class LargeTransactionIT {
                 var threads = Executors.newSingleThreadExecutor();
                 Statement statement = other.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copyAndLock(large, 5 * ROWS);
+                copy(large, 0, 5 * ROWS);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -198,28 +198,20 @@ class LargeTransactionIT {
     }
 
     @Test
-    void writersOfTheRowsOfALargeCopyAloneGoBeforeIt(@TempDir Path ownFolder) throws Exception {
+    void aLargeCopyWhoseClientHasGoneOverwritesNoLaterWrite(@TempDir Path ownFolder) throws Exception {
         try (LocalCluster slow = moveToASlowCluster(ownFolder);
-                var threads = Executors.newSingleThreadExecutor();
-                Statement statement = other.createStatement()) {
+                var threads = Executors.newSingleThreadExecutor()) {
             Future<?> copy = threads.submit(() -> {
                 copy(large, 0, 5 * ROWS);
                 return null;
             });
             awaitMidLoad(slow, copy);
-            long last = 2 * (5L * ROWS - 1);
-            statement.execute("INSERT INTO items VALUES (2, 8), (3, 8), (%d, 8)".formatted(last));
-            int deleted =
-                    statement.executeUpdate("DELETE FROM items WHERE id IN (4, %d, %d)".formatted(last - 2, last));
-            statement.execute("UPDATE items SET n = n + 100 WHERE id = 2");
-            List<String> seen = Postgres.query(other, "TABLE total").getFirst();
-            copy.get();
+            large.abort(Runnable::run);
 
-            // On a busy machine it may end first. The simulation shows that writers do not wait.
-            assumeTrue(Long.parseLong(seen.getFirst()) < 2 * ROWS, "the copy has outlasted the writes");
-            assertThat(deleted).isEqualTo(2);
-            assertThat(seen).containsExactly("" + ROWS, "" + (ROWS + 114));
-            assertTotal(5 * ROWS + 1, 5 * ROWS + 8);
+            Postgres.execute(other, "INSERT INTO items VALUES (2, 8), (%d, 8)".formatted(2 * (5L * ROWS - 1)));
+
+            eventually(() -> assertThat(slow.status().largeTransaction()).isEmpty());
+            assertTotal(5 * ROWS, 5 * ROWS + 14);
         }
     }
 
@@ -279,7 +271,7 @@ class LargeTransactionIT {
                 Connection incrementer = slow.connect(0);
                 Statement reads = reader.createStatement()) {
             Future<?> copy = threads.submit(() -> {
-                copyAndLock(large, rows);
+                copy(large, 0, rows);
                 return null;
             });
             awaitMidLoad(slow, copy);
@@ -389,13 +381,6 @@ class LargeTransactionIT {
     private void assertTotal(long items, long n) throws SQLException {
         Postgres.execute(other, "FLUSH");
         assertThat(Postgres.query(other, "TABLE total")).containsExactly(List.of("" + items, "" + n));
-    }
-
-    /** A transaction that depends on a row does not give way to other writers. */
-    private static void copyAndLock(Connection connection, int rows) throws SQLException, IOException {
-        Postgres.execute(connection, "BEGIN; UPDATE items SET n = 1 WHERE id = 0");
-        copy(connection, 0, rows);
-        Postgres.execute(connection, "COMMIT");
     }
 
     /** Every second key from the first on, with n = 1. */

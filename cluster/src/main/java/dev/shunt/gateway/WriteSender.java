@@ -138,8 +138,7 @@ final class WriteSender {
     private static SqlException notYetVisible(SqlException failure) {
         return new SqlException(
                 SqlState.OUTCOME_UNKNOWN,
-                "the transaction was committed, but may not be visible yet, and can overwrite other writes until it is: "
-                        + failure.getMessage());
+                "the transaction was committed, but may not be visible yet: " + failure.getMessage());
     }
 
     private void awaitVisible(CommitPoint point) {

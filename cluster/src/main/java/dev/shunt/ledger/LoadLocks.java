@@ -19,11 +19,9 @@ import java.util.Optional;
  * <p>The ledger knows only the bounds of the keys. Within those it takes what the coordinator has {@linkplain Step.Cleared
  * cleared} against the keys themselves.
  *
- * <p>A blind load, which nobody has been told of yet, gives way instead: it counts as committed at its end, where readers see
- * it. A change of one of its keys then goes to the twin alone, as the load overwrites it.
- *
  * @param rows absent while the load has only reserved its place, and all keys within the bounds are locked
  * @param source whose offset the load has moved. Its later rows must not be seen first
+ * @param blind only for replaying old logs, in which writers went before a blind load, and were overwritten by it
  */
 public record LoadLocks(
         long load,

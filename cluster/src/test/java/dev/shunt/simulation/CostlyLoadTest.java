@@ -582,87 +582,33 @@ class CostlyLoadTest {
         awaitInTime(next);
     }
 
-    /** The first key is in the live table by then, and the last is not. The audits check every read, and the last has the copy alone. */
+    /** Nobody waits for the copy, as when its client has gone. Its first key is in the live table by then, and its last is not. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void writesOfTheKeysOfACopyAreTakenAndShownInTimeAndThenOverwritten(int victim) {
+    void aCopyOverwritesNoLaterWriteThoughANodeCrashes(int victim) {
         List<Put> rows = orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100);
         chargeForRows();
         CommitPoint copy = pointOf(client().copy(basis, rows, Integer.MAX_VALUE));
         world.runFor(ofSeconds(20));
+        cluster.crash(new NodeId(victim));
+        cluster.revive(new NodeId(victim));
         int last = rows.getLast().id();
 
-        for (int amount = 76; amount <= 77; amount++) {
-            awaitInTime(client().write(
-                            basis,
-                            List.of(
-                                    put("orders", FIRST_KEY, 1, amount, 1),
-                                    put("orders", last, 1, amount, 1),
-                                    put("orders", last + 1, 1, amount, 1),
-                                    put("orders", FIRST_KEY + 1))));
-            cluster.crash(new NodeId(victim));
-            cluster.revive(new NodeId(victim));
-            world.runFor(Rehearsal.FRESHNESS);
-            assertThat(awaitInTime(client().readLatest(true, Duration.ZERO, _ -> true))
-                            .rows()
-                            .get("orders"))
-                    .contains(List.of(FIRST_KEY, 1, amount), List.of(last, 1, amount));
-        }
+        pointOf(client().write(
+                        basis,
+                        List.of(
+                                put("orders", FIRST_KEY, 1, 77, 1),
+                                put("orders", last, 1, 77, 1),
+                                put("orders", FIRST_KEY + 1))));
         awaitReadable(copy);
 
         assertThat(await(client().read(true, Duration.ZERO, _ -> true)).rows().get("orders"))
-                .contains(
-                        List.of(FIRST_KEY, FIRST_KEY % 8, 1 + FIRST_KEY % 99),
-                        List.of(last, last % 8, 1 + last % 99),
-                        List.of(last + 1, 1, 77));
-    }
-
-    /** The copy has the even keys, and lists the hash of an odd one too, as if the two collided. */
-    @Test
-    void aWriteThatOnlySharesAHashWithAKeyOfACopyIsNotLost() {
-        Store.Table orders = basis.catalog().tables().get("orders").store();
-        List<Put> even = orders(FIRST_KEY, 2 * ALWAYS_LARGE_ROWS).stream()
-                .filter(order -> order.id() % 2 == 0)
-                .toList();
-        long[] hashes = LongStream.concat(even.stream().mapToLong(Put::id), LongStream.of(FIRST_KEY + 1))
-                .map(id -> WritePart.keyHash(
-                        orders.id(), EngineRig.delete(orders, id).key()))
-                .toArray();
-        chargeForRows();
-        pointOf(client().copy(
-                        basis,
-                        even,
-                        Integer.MAX_VALUE,
-                        load -> new LoadManifest(
-                                load.load(),
-                                new KeysWritten(load.keys().bounds(), Optional.of(hashes)),
-                                load.slices())));
-
-        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY + 1, 1, 77, 1))));
-
-        assertThat(await(client().read(true, Duration.ZERO, _ -> true)).rows().get("orders"))
-                .contains(List.of(FIRST_KEY + 1, 1, 77));
+                .contains(List.of(FIRST_KEY, 1, 77), List.of(last, 1, 77))
+                .noneMatch(row -> row.getFirst() == FIRST_KEY + 1);
     }
 
     @Test
-    void aDeleteBesideACopyWaitsForNoKeyAndCountsWhatOnlyTheTwinIsToGet() {
-        chargeForRows();
-        pointOf(client().copy(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100), Integer.MAX_VALUE));
-        world.runFor(ofSeconds(3));
-        Store.Table orders = basis.catalog().tables().get("orders").store();
-        slowEpochs();
-
-        awaitInTime(client().write(basis, List.of(put("orders", FIRST_KEY, 1, 77, 1))));
-        ToCoordinator.Pending pending = awaitInTime(client().gateway()
-                .pending(orders.id(), EngineRig.delete(orders, (long) FIRST_KEY).key()));
-
-        assertThat(pending.locked()).isEmpty();
-        assertThat(pending.writes().stream().mapToLong(Portion::rows).sum()).isOne();
-    }
-
-    @Test
-    @ExpectedToFail(
-            "P10: a write of a row that a large load writes too waits until that has ended, unless the load is blind")
+    @ExpectedToFail("P10: a write of a row that a large load writes too waits until the load has ended")
     void aWriteOfAKeyOfTheLoadIsTakenWithinTenSeconds() {
         costlyLoad(ALWAYS_LARGE_ROWS + 100);
 

@@ -44,7 +44,7 @@ class RandomFaultsTest {
     }
 
     @Test
-    void writesOfTheKeysOfALongCopyAreSeenUntilItOverwritesThemThroughAStorm() {
+    void writesOfTheKeysOfALongCopyWaitAndWinThroughAStorm() {
         storm(Math.ceilDiv(SEEDS, 20), RandomRun::withLongCopies);
     }
 

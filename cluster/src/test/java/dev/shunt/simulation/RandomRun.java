@@ -90,7 +90,7 @@ final class RandomRun {
         return withLongLoads(seed, seed % 5 == 0, Traffic::alsoLoadCustomers);
     }
 
-    /** Most of the loads are blind, so that other writes of their keys go ahead of them. */
+    /** Most of the loads are blind, and of the keys that other writers use. */
     static World withLongCopies(long seed) {
         return withLongLoads(seed, seed % 5 == 0, isAtFirstLevel(seed) ? _ -> {} : Traffic::alsoCopy);
     }

@@ -2,25 +2,19 @@ package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.ledger.LoadLocks;
 import dev.shunt.ledger.Step;
 import dev.shunt.load.KeyHashes;
-import dev.shunt.load.KeyReader;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeyBounds;
-import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
-import dev.shunt.topology.NodeId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,16 +34,13 @@ public final class LockedKeys {
     private final Set<WritePart.Id> waiting = new HashSet<>();
 
     private Optional<LoadLocks> locks = Optional.empty();
-    private final KeySet keys;
-    private final KeySet digests;
+    private Optional<CompletableFuture<KeyHashes>> keys = Optional.empty();
     /** Present if somebody has waited for a large load's keys: when that load was last seen unfinished. */
     private Optional<Duration> turnFrom = Optional.empty();
 
     LockedKeys(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
-        keys = new KeySet((rows, up) -> term.keyReader().read(rows, roster.files()::locate, up));
-        digests = new KeySet((rows, up) -> term.keyReader().readDigests(rows, roster.files()::locate, up));
     }
 
     /** Turns to the locks that the ledger has now. Should those change before an entry is applied, it answers BEHIND. */
@@ -87,20 +78,9 @@ public final class LockedKeys {
         if (contested.filter(hashes -> areFree(hashes, held)).isPresent()) {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
         }
-        Optional<List<Long>> overwritten = contested
-                .filter(_ -> givesWay(held) && part.load().isEmpty())
-                .flatMap(_ -> overwrittenIn(blocks.get(), held));
-        if (overwritten.isPresent()) {
-            return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load(), overwritten)));
-        }
         waiting.add(part.transaction());
         turnFrom = Optional.of(term.loop().now());
         return Optional.empty();
-    }
-
-    /** A load that an earlier build began may say so at any level. */
-    private boolean givesWay(LoadLocks held) {
-        return held.givesWay() && term.shape().featureLevel() >= LoadLocks.LEVEL_THAT_GIVES_WAY;
     }
 
     /** The ledger's locks, to which {@link #among} keeps until the next review. */
@@ -111,8 +91,7 @@ public final class LockedKeys {
 
     /** Those of these keys that are locked, or may be. */
     long[] among(KeyBounds bounds, long[] hashes) {
-        long[] locked = locks.filter(
-                        held -> !givesWay(held) && held.bounds().stream().anyMatch(bounds::overlaps))
+        long[] locked = locks.filter(held -> held.bounds().stream().anyMatch(bounds::overlaps))
                 .map(held -> Arrays.stream(hashes)
                         .filter(hash -> held.rows().isEmpty() || !areFree(new long[] {hash}, held))
                         .toArray())
@@ -124,77 +103,32 @@ public final class LockedKeys {
     }
 
     void forget() {
-        keys.forget();
-        digests.forget();
+        keys.ifPresent(reading -> {
+            reading.cancel(false);
+            var _ = reading.thenAccept(KeyHashes::close);
+        });
+        keys = Optional.empty();
         waiting.clear();
     }
 
     private boolean areFree(long[] hashes, LoadLocks held) {
-        return keys.of(held)
-                .filter(locked -> Arrays.stream(hashes).noneMatch(locked::contains))
-                .isPresent();
+        CompletableFuture<KeyHashes> locked = keys.orElseGet(() -> read(held));
+        return locked.state() == CompletableFuture.State.SUCCESS
+                && Arrays.stream(hashes).noneMatch(locked.resultNow()::contains);
     }
 
-    /** The hashes of the keys that the load writes too. Empty until that is known, and if a key only shares a hash with one. */
-    private Optional<List<Long>> overwrittenIn(List<ChangeBlock> blocks, LoadLocks held) {
-        return keys.of(held).flatMap(locked -> {
-            var found = new ArrayList<RowChange>();
-            blocks.forEach(block -> block.forEach(change -> {
-                if (locked.contains(hashOf(change))) {
-                    found.add(change);
-                }
-            }));
-            return digests.of(held)
-                    .filter(exact -> found.stream().mapToLong(KeyReader::digest).allMatch(exact::contains))
-                    .map(_ -> found.stream().map(LockedKeys::hashOf).toList());
+    private CompletableFuture<KeyHashes> read(LoadLocks held) {
+        CompletableFuture<KeyHashes> reading =
+                term.keyReader().read(held.rows().orElseThrow(), roster.files()::locate, List.copyOf(roster.usable()));
+        keys = Optional.of(reading);
+        term.await(reading, _ -> waiting.clear(), failure -> {
+            if (!reading.isCancelled()) {
+                LOG.warn("cannot read the keys of load {}: {}", held.load(), failure.toString());
+                term.loop()
+                        .schedule(
+                                RETRY_DELAY, () -> keys.filter(reading::equals).ifPresent(_ -> forget()));
+            }
         });
-    }
-
-    private static long hashOf(RowChange change) {
-        return WritePart.keyHash(change.table(), change.key());
-    }
-
-    /** One hash of each of the load's keys, read when it is first asked for. */
-    private final class KeySet {
-        private final BiFunction<LoadManifest, List<NodeId>, CompletableFuture<KeyHashes>> reader;
-        private Optional<CompletableFuture<KeyHashes>> hashes = Optional.empty();
-
-        KeySet(BiFunction<LoadManifest, List<NodeId>, CompletableFuture<KeyHashes>> reader) {
-            this.reader = reader;
-        }
-
-        /** Empty until it has been read. */
-        Optional<KeyHashes> of(LoadLocks held) {
-            return Optional.of(hashes.orElseGet(() -> read(held)))
-                    .filter(reading -> reading.state() == CompletableFuture.State.SUCCESS)
-                    .map(CompletableFuture::resultNow);
-        }
-
-        void forget() {
-            hashes.ifPresent(reading -> {
-                reading.cancel(false);
-                var _ = reading.thenAccept(KeyHashes::close);
-            });
-            hashes = Optional.empty();
-        }
-
-        private CompletableFuture<KeyHashes> read(LoadLocks held) {
-            CompletableFuture<KeyHashes> reading =
-                    reader.apply(held.rows().orElseThrow(), List.copyOf(roster.usable()));
-            hashes = Optional.of(reading);
-            term.await(reading, _ -> waiting.clear(), failure -> {
-                if (!reading.isCancelled()) {
-                    LOG.warn("cannot read the keys of load {}: {}", held.load(), failure.toString());
-                    term.loop()
-                            .schedule(
-                                    RETRY_DELAY,
-                                    () -> hashes.filter(reading::equals).ifPresent(_ -> {
-                                        forget();
-                                        waiting.clear();
-                                    }));
-                }
-            });
-            return reading;
-        }
+        return reading;
     }
 }

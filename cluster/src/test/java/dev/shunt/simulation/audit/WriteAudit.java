@@ -31,9 +31,6 @@ public final class WriteAudit implements Observer {
     private final Map<WritePart.Id, Outcome> decided = new HashMap<>();
     private final NavigableMap<CommitPoint, Tables> tables = new TreeMap<>(Map.of(CommitPoint.START, Tables.EMPTY));
     private final NavigableMap<CommitPoint, List<Put>> putsAt = new TreeMap<>();
-    /** By load. While one is unfinished, all other writes count as before it. */
-    private final Map<Long, List<Put>> copies = new HashMap<>();
-
     private CommitPoint acknowledged = CommitPoint.START;
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
@@ -49,10 +46,6 @@ public final class WriteAudit implements Observer {
 
     public void sent(WritePart.Id id, List<Put> puts, int pieces) {
         sent.put(id, new Sent(puts, pieces));
-    }
-
-    public void copying(long load, List<Put> puts) {
-        copies.put(load, puts);
     }
 
     public void answered(WritePart.Id id, Outcome outcome) {
@@ -134,8 +127,7 @@ public final class WriteAudit implements Observer {
                                 outcome,
                                 largeRows < Long.MAX_VALUE
                                         && parts.get(i).load().isPresent(),
-                                largeRows,
-                                commit.twinnedLoad().map(copies::get).orElse(List.of()));
+                                largeRows);
                     case WriteResult.Staged _ -> world.count("write: piece staged");
                     case WriteResult.NotTaken _ -> world.count("write: piece out of turn");
                 }
@@ -172,8 +164,7 @@ public final class WriteAudit implements Observer {
     }
 
     /** A load that {@code mayBeQueued} takes one point, and its slices come later. */
-    private void decide(
-            WritePart.Id id, Outcome outcome, boolean mayBeQueued, long largeRows, List<Put> unfinishedCopy) {
+    private void decide(WritePart.Id id, Outcome outcome, boolean mayBeQueued, long largeRows) {
         Outcome earlier = decided.putIfAbsent(id, outcome);
         if (earlier != null) {
             world.count("write: sent again after its outcome", id);
@@ -198,11 +189,7 @@ public final class WriteAudit implements Observer {
             }
             putsAt.put(point, write.puts);
             unpublishedSince.put(point, world.now());
-            Tables written = before.after(write.puts);
-            tables.put(point, written.after(unfinishedCopy));
-            if (!unfinishedCopy.isEmpty() && !written.equals(tables.get(point))) {
-                world.count("write: of a key of an unfinished copy");
-            }
+            tables.put(point, before.after(write.puts));
         }
     }
 }

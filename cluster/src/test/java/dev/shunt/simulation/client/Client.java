@@ -146,11 +146,6 @@ public final class Client {
 
     /** The same, but it says that it deletes nothing, as a {@code COPY} does. Its slices have about so many bytes. */
     public CompletableFuture<Outcome> copy(Reading basis, List<Put> puts, int sliceBytes) {
-        return copy(basis, puts, sliceBytes, UnaryOperator.identity());
-    }
-
-    public CompletableFuture<Outcome> copy(
-            Reading basis, List<Put> puts, int sliceBytes, UnaryOperator<LoadManifest> edit) {
         List<RowChange> changes = puts.stream()
                 .map(put -> encode(basis.catalog.tables().get(put.table()), put))
                 .toList();
@@ -162,10 +157,8 @@ public final class Client {
                 .toArray();
         var none = new Deletions(new KeysWritten(List.of(), Optional.empty()), KeysRead.NONE, Optional.empty());
         return gateway.withLoad(sliceBytes, upload -> {
-            audits.writes().copying(upload.number(), puts);
             return Loading.fill(upload, changes)
                     .thenCompose(_ -> upload.finish())
-                    .thenApply(edit)
                     .thenCompose(manifest -> commit(
                             puts,
                             List.of(ChangeBlock.EMPTY),

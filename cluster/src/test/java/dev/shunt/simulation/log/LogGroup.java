@@ -7,7 +7,6 @@ import dev.shunt.codec.Codec;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
-import dev.shunt.ledger.LoadLocks;
 import dev.shunt.ledger.Verdict;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.ReplicatedLog;
@@ -224,7 +223,6 @@ public final class LogGroup {
 
     private void commit(Proposal proposal) {
         ClusterState before = witness.state();
-        Optional<Long> twinnedLoad = witness.locks().map(LoadLocks::load);
         byte[] verdict = witness.apply(proposal.term, proposal.bytes);
         committed.add(new Committed(proposal, verdict));
         world.digest(Arrays.hashCode(proposal.bytes));
@@ -234,8 +232,7 @@ public final class LogGroup {
                 Codec.decode(verdict, Verdict.class),
                 before,
                 witness.state(),
-                witness.committed(),
-                twinnedLoad);
+                witness.committed());
         world.tell(observer -> observer.committed(commit));
         // The others' ledgers matter only once they lead, so they are left to lag.
         for (SimulatedLog member : members.values()) {

@@ -8,7 +8,6 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Sees what the nodes do, at the moment that they do it. It may crash one, and what that was doing is then lost. */
@@ -26,15 +25,8 @@ public interface Observer {
     /** A shard's leader has ended an epoch, in a generation that began at {@code start}. */
     default void sealed(ShardId shard, StateReader start, StateReader now) {}
 
-    /** {@code term} is the one in which the entry was appended, and {@code twinnedLoad} the one that was unfinished before it. */
-    record Commit(
-            long term,
-            Entry entry,
-            Verdict verdict,
-            ClusterState before,
-            ClusterState after,
-            CommitPoint end,
-            Optional<Long> twinnedLoad) {}
+    /** {@code term} is the one in which the entry was appended. */
+    record Commit(long term, Entry entry, Verdict verdict, ClusterState before, ClusterState after, CommitPoint end) {}
 
     /** A shard is about to write to a space. What this throws, the write does. */
     default void writing(int space) {}
