@@ -10,15 +10,13 @@ x-node: &node
   init: true
   depends_on:
     credentials: { condition: service_completed_successfully }
-  # FIRST_START lets empty volumes found a cluster; there is no gain to measure. Off, as a node that had lost its volume
-  # could vote. Set it for the first `up` only. journal/suspect-starts.md has the danger, and docs/operations.md this
-  # variable.
+  # --first-start founds a cluster only if all three volumes are empty. A node that has lost its own catches up.
   entrypoint:
     - bash
     - -c
     - >-
       exec /opt/shunt/shunt node --dir /var/lib/shunt --id $$0 --peers node0:5433,node1:5433,node2:5433
-      --listen node$$0 --credentials /etc/shunt/node$$0 --memory 2g ${FIRST_START:+--first-start}
+      --listen node$$0 --credentials /etc/shunt/node$$0 --memory 2g --first-start
 
 services:
   credentials:

@@ -97,7 +97,7 @@ final class Outages {
         return switch (stalemate.cause()) {
             case NO_LOG ->
                 stalemate.missing().isEmpty()
-                        ? "No node has a log. A new cluster is started with --first-start; an old one must be restored from a backup."
+                        ? "No node has a log. A new cluster is started with --first-start on every node; an old one must be restored from a backup."
                         : "Waiting for %s, as no node that answers has a log.".formatted(missing);
             case TOO_FEW_VOTERS ->
                 ("Waiting for %s, as too few of the log's voters answer. Start what is down, or mend the network."

@@ -99,9 +99,9 @@ final class Member {
         return voter.flatMap(open -> open.report(intact)).or(() -> resting.map(this::reportOf));
     }
 
-    void start(boolean firstStart) throws IOException {
-        if (firstStart && firstVoters.contains(self) && !disk.wasEverUsed()) {
-            disk.format();
+    void start(boolean founded) throws IOException {
+        if (founded && firstVoters.contains(self)) {
+            disk.formatIfUnused();
             floor = Optional.of(Floor.NONE);
         }
         rest();

@@ -88,10 +88,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /**
      * Returns at once. The applier hears when this node is elected.
      *
-     * @param firstStart lets one of the first voters begin an empty log; must never be true for a disk that was wiped
+     * @param founded true only if this process has just founded the cluster, so that its node has never voted
      */
-    public void start(boolean firstStart) {
-        thread.execute(() -> orFail(() -> member.start(firstStart)));
+    public void start(boolean founded) {
+        thread.execute(() -> orFail(() -> member.start(founded)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
         serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
         serve(LogMessages.VOUCH, thread, member::vouch);

@@ -2,6 +2,6 @@ package dev.shunt.log;
 
 import java.io.IOException;
 
-interface Work {
+public interface Work {
     void run() throws IOException;
 }

@@ -10,8 +10,8 @@ import java.util.UUID;
  * Which founding a node belongs to. A cluster that is founded again has the same name and addresses, so only this tells
  * its nodes from those of the earlier one.
  *
- * <p>Each first voter draws a random token, and a founding is named by the tokens of a majority of them. Two nodes may
- * have heard different majorities, but those overlap, so the founders need not agree on one name.
+ * <p>Each first voter draws a random token, and a founding is named by the tokens of all of them. Names that share a token are
+ * of one founding, as a founder that is emptied meanwhile draws a second.
  */
 public sealed interface Founding {
     Founding UNKNOWN = new Unknown();
@@ -57,7 +57,7 @@ public sealed interface Founding {
         }
     }
 
-    /** A first voter's, until it has heard enough others. */
+    /** A first voter's, until it has heard all the others. */
     record Proposed(String token) implements Founding {
         @Override
         public boolean admits(Founding other) {

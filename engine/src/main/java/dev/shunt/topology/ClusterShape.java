@@ -151,11 +151,6 @@ public record ClusterShape(
         return founding.addVoters(List.of(), founding.nodes());
     }
 
-    /** Whether an earlier release, which gave no thought to hosts here, would have founded it with five voters and not three. */
-    public boolean hadMoreFirstVoters() {
-        return founders >= MOST_VOTERS && firstVoters().size() < MOST_VOTERS;
-    }
-
     /** Adds candidates to the log's voting members until there are enough or their hosts are full: spread over hosts, and otherwise in order. */
     public SortedSet<NodeId> addVoters(Collection<NodeId> kept, List<NodeId> candidates) {
         var voters = new TreeSet<>(kept);

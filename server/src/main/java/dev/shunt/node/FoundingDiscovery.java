@@ -1,5 +1,7 @@
 package dev.shunt.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.FoundingSource;
@@ -19,6 +21,8 @@ import java.util.function.Supplier;
 
 /** Settles the {@link Founding} of a node whose folder does not yet name one, from what its peers greet it with. */
 final class FoundingDiscovery implements FoundingSource {
+    private static final Logger LOG = LoggerFactory.getLogger(FoundingDiscovery.class);
+
     /** How long an empty node that has no majority to go by waits for more peers to answer. */
     static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -26,15 +30,22 @@ final class FoundingDiscovery implements FoundingSource {
     private final Set<NodeId> firstVoters;
     private final Supplier<Duration> clock;
     private final Consumer<Founding> save;
+    private final Runnable formatLog;
     private final boolean startedEmpty;
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
     private volatile Founding own;
     private volatile Supplier<Optional<String>> graph = Optional::empty;
-    private final CompletableFuture<Founding> known = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> founded = new CompletableFuture<>();
 
-    /** {@code save} must have flushed when it returns. */
-    FoundingDiscovery(NodeSettings settings, Founding saved, Supplier<Duration> clock, Consumer<Founding> save) {
+    /** {@code save} and {@code formatLog} must have flushed when they return. */
+    FoundingDiscovery(
+            NodeSettings settings,
+            Founding saved,
+            Supplier<Duration> clock,
+            Consumer<Founding> save,
+            Runnable formatLog) {
+        this.formatLog = formatLog;
         this.settings = settings;
         this.clock = clock;
         this.save = save;
@@ -68,25 +79,26 @@ final class FoundingDiscovery implements FoundingSource {
             // Nodes that were added to the earlier cluster may still be running, and calling.
             return;
         }
-        heard.put(peer, theirs.lacksName() ? Founding.UNNAMED : theirs);
+        Founding before = heard.put(peer, theirs.lacksName() ? Founding.UNNAMED : theirs);
         if (heard.get(peer) instanceof Founding.Known && endOfGrace.isEmpty()) {
             endOfGrace = Optional.of(clock.get().plus(GRACE));
         }
         review();
+        if (own instanceof Founding.Proposed && theirs instanceof Founding.Known && !theirs.equals(before)) {
+            LOG.warn(
+                    "This node's folder is empty, but {} has a cluster, so none is founded. This node joins once most others"
+                            + " have that cluster, or when it is started without --first-start."
+                            + " For a new cluster, empty every node's folder.",
+                    peer);
+        }
     }
 
     /**
-     * Whether this node may begin an empty log. Not if an earlier release founded the cluster with other first voters, as
-     * those that are late could be a majority of the ones that this release would choose. Nor in one that was named late,
-     * as all its nodes had started by then.
+     * Whether this very process has founded the cluster, and so can have forgotten nothing. A node that has lost its disk draws
+     * a token that the cluster's name lacks, so {@code --first-start} makes no difference to it.
      */
-    CompletableFuture<Boolean> mayBeginLog() {
-        if (!settings.firstStart() || isLate(own)) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return settings.founding().hadMoreFirstVoters()
-                ? known.thenApply(founding -> !founding.lacksName() && !isLate(founding))
-                : CompletableFuture.completedFuture(true);
+    CompletableFuture<Boolean> hasFounded() {
+        return founded;
     }
 
     synchronized void drawLateToken() {
@@ -119,10 +131,6 @@ final class FoundingDiscovery implements FoundingSource {
                 .filter(name -> name.isLate() && !name.admits(own));
     }
 
-    private static boolean isLate(Founding founding) {
-        return founding instanceof Founding.Known name && name.isLate();
-    }
-
     private void review() {
         Optional<? extends Founding> settled = switch (own) {
             // A node that waits to be added has no part in the naming, and holds nothing but what these peers gave it.
@@ -132,16 +140,21 @@ final class FoundingDiscovery implements FoundingSource {
                 known(heard.values()).stream()
                         .filter(founding -> founding.tokens().contains(token))
                         .findFirst()
-                        .or(this::ofMostFounders)
-                        .or(() -> foundWith(token));
-            case Founding.Unknown _ -> settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
+                        .or(() -> foundWith(token))
+                        .or(this::ofOthers);
+            case Founding.Unknown _ -> ofOthers();
         };
         settled.ifPresent(this::become);
-        if (own instanceof Founding.Known || own.lacksName()) {
-            known.complete(own);
+        if (!(own instanceof Founding.Proposed)) {
+            founded.complete(false);
         }
     }
 
+    private Optional<Founding.Known> ofOthers() {
+        return settings.firstStart() ? ofMostFounders() : ofMostWhoAnswer();
+    }
+
+    /** It takes every first voter. A majority could be nodes that have lost their disks, while the rest still have the cluster. */
     private Optional<Founding.Known> foundWith(String token) {
         var tokens = new TreeSet<>(Set.of(token));
         for (Founding theirs : heardFromFirstVoters()) {
@@ -149,9 +162,7 @@ final class FoundingDiscovery implements FoundingSource {
                 tokens.add(proposed.token());
             }
         }
-        // The three nodes that two would leave out may have founded it under an earlier release.
-        int needed = settings.founding().hadMoreFirstVoters() ? firstVoters.size() : firstVoters.size() / 2 + 1;
-        return tokens.size() >= needed ? Optional.of(new Founding.Known(tokens)) : Optional.empty();
+        return Optional.of(new Founding.Known(tokens)).filter(_ -> tokens.size() == firstVoters.size());
     }
 
     /** A founder never goes by a minority: that may be the earlier cluster's, while the other founders are yet to start. */
@@ -176,8 +187,19 @@ final class FoundingDiscovery implements FoundingSource {
     }
 
     private void become(Founding next) {
+        boolean founds = own instanceof Founding.Proposed(String token)
+                && next instanceof Founding.Known name
+                && name.tokens().contains(token);
+        if (founds) {
+            // First, as an empty log is never begun once the name has been saved.
+            formatLog.run();
+        }
         save.accept(next);
         own = next;
+        if (founds) {
+            // A token that was on the disk may be an old copy's.
+            founded.complete(startedEmpty);
+        }
     }
 
     private static Optional<Founding.Known> sharedByMoreThan(int count, Collection<Founding> foundings) {

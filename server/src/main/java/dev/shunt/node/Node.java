@@ -1,5 +1,7 @@
 package dev.shunt.node;
 
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.Work;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
@@ -195,7 +197,7 @@ public final class Node {
                 settings.allowVouch() || settings.allowFirstPassword());
         new LateNaming(discovery, transport, newestShape::get, new ThreadLoop("naming")).start();
         transport.start();
-        var _ = discovery.mayBeginLog().thenAccept(log::start);
+        var _ = discovery.hasFounded().thenAccept(log::start);
         users.start();
         graph.learn(gateway, discovery, new ThreadLoop("graph"));
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
@@ -213,13 +215,20 @@ public final class Node {
 
     private static FoundingDiscovery discover(NodeSettings settings, NodeFolder folder, Founding saved) {
         var identity = new FolderIdentity(folder, settings);
-        return new FoundingDiscovery(settings, saved, () -> Duration.ofNanos(System.nanoTime()), founding -> {
-            try {
-                identity.save(founding);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        return new FoundingDiscovery(
+                settings,
+                saved,
+                () -> Duration.ofNanos(System.nanoTime()),
+                founding -> unchecked(() -> identity.save(founding)),
+                () -> unchecked(new LogDisk(folder.log())::formatIfUnused));
+    }
+
+    private static void unchecked(Work work) {
+        try {
+            work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A node is of use without its console, and whoever scrapes its metrics will notice. */

@@ -19,7 +19,7 @@ import java.util.UUID;
  * @param founding the cluster as it was first started
  * @param peers the founders and any nodes added since, by number, at least up to this one
  * @param credentials without them nothing is encrypted and user shunt needs no password, so only loopback is allowed
- * @param firstStart whether the cluster is new; at any other time an empty disk is one that has lost its data
+ * @param firstStart whether this node helps to found a new cluster, should every first voter's folder be empty
  * @param allowVouch whether an admin may vouch here, though the nodes that are missing may know that it is one no longer
  */
 public record NodeSettings(

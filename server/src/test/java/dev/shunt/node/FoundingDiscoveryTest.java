@@ -20,22 +20,50 @@ class FoundingDiscoveryTest {
     private static final Founding LATE = Founding.parse("known late-a late-b");
 
     private Duration now = Duration.ZERO;
+    private int logsFormatted;
 
     @Test
-    void foundersWhoHeardDifferentMajoritiesAdmitEachOther() {
+    void aFoundingTakesEveryFirstVoter() {
         FoundingDiscovery first = start(0, true);
         FoundingDiscovery second = start(1, true);
-        FoundingDiscovery third = start(2, true);
         first.heard(new NodeId(1), second.own());
-        third.heard(new NodeId(1), second.own());
+        assertThat(first.hasFounded()).isNotDone();
+
+        first.heard(new NodeId(2), start(2, true).own());
         second.heard(new NodeId(0), first.own());
 
-        assertThat(first.own())
-                .isNotEqualTo(third.own())
-                .matches(third.own()::admits)
-                .matches(second.own()::admits);
+        assertThat(second.own()).isEqualTo(first.own());
+        assertThat(List.of(first, second)).allMatch(node -> node.hasFounded().getNow(false));
+        assertThat(logsFormatted).isEqualTo(2);
         assertThat(first.own().admits(EARLIER)).isFalse();
         assertThat(first.own().admits(Founding.UNNAMED)).isFalse();
+    }
+
+    @Test
+    void aFounderThatRestartedMeanwhileBeginsALogButDoesNotTrustIt() {
+        FoundingDiscovery founder = start("abc", 0, false, new Founding.Proposed("c"));
+        founder.heard(new NodeId(1), CURRENT);
+        assertThat(founder.hasFounded()).isCompletedWithValue(false);
+        assertThat(logsFormatted).isOne();
+    }
+
+    @Test
+    void aNodeThatHasLostOnlyItsLogBeginsNoOther() {
+        assertThat(start("abc", 0, true, CURRENT).hasFounded()).isCompletedWithValue(false);
+        assertThat(logsFormatted).isZero();
+    }
+
+    @Test
+    void twoWipedNodesFoundNothingAndJoinTheThirdWithoutTheFlag() {
+        FoundingDiscovery wiped = start(0, true);
+        wiped.heard(new NodeId(1), start(1, true).own());
+        hearForLong(wiped, 2, CURRENT);
+        assertThat(wiped.own()).isInstanceOf(Founding.Proposed.class);
+
+        FoundingDiscovery again = start("abc", 0, false, wiped.own());
+        hearForLong(again, 2, CURRENT);
+        assertThat(again.own()).isEqualTo(CURRENT);
+        assertThat(logsFormatted).isZero();
     }
 
     @Test
@@ -54,11 +82,13 @@ class FoundingDiscoveryTest {
     }
 
     @Test
-    void aLateFounderJoinsTheOthers() {
+    void aWipedNodeJoinsTheOthersWithNoLogThoughItHasTheFlag() {
         FoundingDiscovery founder = start(0, true);
         founder.heard(new NodeId(1), CURRENT);
         founder.heard(new NodeId(2), CURRENT);
         assertThat(founder.own()).isEqualTo(CURRENT);
+        assertThat(founder.hasFounded()).isCompletedWithValue(false);
+        assertThat(logsFormatted).isZero();
     }
 
     @Test
@@ -86,13 +116,13 @@ class FoundingDiscoveryTest {
         FoundingDiscovery late = start("aaabc", 3, true);
         late.heard(new NodeId(4), start("aaabc", 4, true).own());
         assertThat(late.own()).isInstanceOf(Founding.Proposed.class);
-        assertThat(late.mayBeginLog()).isNotDone();
+        assertThat(late.hasFounded()).isNotDone();
 
         for (int node = 0; node < 3; node++) {
             late.heard(new NodeId(node), Founding.UNNAMED);
         }
         assertThat(late.own()).isEqualTo(Founding.UNNAMED);
-        assertThat(late.mayBeginLog()).isCompletedWithValue(false);
+        assertThat(late.hasFounded()).isCompletedWithValue(false);
     }
 
     @Test
@@ -100,7 +130,7 @@ class FoundingDiscoveryTest {
         FoundingDiscovery founder = start("aaabc", 3, true);
         founder.heard(new NodeId(4), start("aaabc", 4, true).own());
         founder.heard(new NodeId(0), start("aaabc", 0, true).own());
-        assertThat(founder.mayBeginLog()).isCompletedWithValue(true);
+        assertThat(founder.hasFounded()).isCompletedWithValue(true);
     }
 
     @Test
@@ -121,7 +151,7 @@ class FoundingDiscoveryTest {
 
         nodes.get(1).nameAfter(List.of(name, nodes.get(1).own(), Founding.UNKNOWN));
         assertThat(nodes.get(1).own()).isEqualTo(name);
-        assertThat(start("abc", 2, true, name).mayBeginLog()).isCompletedWithValue(false);
+        assertThat(start("abc", 2, true, name).hasFounded()).isCompletedWithValue(false);
     }
 
     @Test
@@ -183,6 +213,6 @@ class FoundingDiscoveryTest {
                 firstStart,
                 false,
                 false);
-        return new FoundingDiscovery(settings, saved, () -> now, _ -> {});
+        return new FoundingDiscovery(settings, saved, () -> now, _ -> {}, () -> logsFormatted++);
     }
 }

@@ -58,12 +58,11 @@ public final class NodeCommand implements Callable<Integer> {
                     + DEFAULT_SHARDS_PER_NODE + " for each founder.")
     private Optional<Integer> shards = Optional.empty();
 
-    // Lets empty disks found a cluster; there is no gain to measure. Off, as a node that had lost its disk could vote,
-    // and lose acknowledged writes. Turn it on for a new cluster's first start only. journal/suspect-starts.md has the
-    // danger, and docs/operations.md this flag.
+    // Lets empty disks found a cluster; there is no gain to measure. Off, so that a cluster whose disks are all missing
+    // waits, and does not come up empty. Turn it on for a new cluster. See journal/bug-first-start-left-in-a-script.md.
     @Option(
             names = "--first-start",
-            description = "The cluster is new. Never pass this again: it would let a node that lost its disk vote.")
+            description = "Found a new cluster if the folders of all its voters are empty. It changes no other start.")
     private boolean firstStart;
 
     @Option(

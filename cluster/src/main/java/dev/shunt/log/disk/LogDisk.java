@@ -69,8 +69,10 @@ public final class LogDisk {
         return committed;
     }
 
-    public boolean wasEverUsed() {
-        return Files.exists(persistedVote()) || Files.exists(intact());
+    public void formatIfUnused() throws IOException {
+        if (!Files.exists(intact()) && PersistedVote.read(persistedVote()).map(PersistedVote::term).orElse(0L) == 0) {
+            format();
+        }
     }
 
     public void format() throws IOException {
