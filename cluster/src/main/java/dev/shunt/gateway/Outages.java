@@ -104,7 +104,10 @@ final class Outages {
                                 + " A node whose machine is gone can be started on another, with an empty folder.")
                         .formatted(missing);
             case TOO_FEW_WITNESSES ->
-                stalemate.missing().isEmpty()
+                isOfOneDamagedVoter(stalemate)
+                        ? "Waiting for shunt vouch, as the log on %s is damaged, and no other node keeps one."
+                                .formatted(names(stalemate.survivors().keySet()))
+                        : stalemate.missing().isEmpty()
                         ? "Waiting for shunt vouch, as too many of the log's voters have empty or damaged disks, or lack entries that another node has."
                         : ("Waiting for %s. A node that has restarted cannot otherwise tell whether its disk is an old copy."
                                         + " If that is gone for good, see shunt vouch.")
@@ -112,7 +115,17 @@ final class Outages {
         };
     }
 
+    private static boolean isOfOneDamagedVoter(Stalemate stalemate) {
+        return stalemate.missing().isEmpty()
+                && stalemate.survivors().size() == 1
+                && !stalemate.survivors().firstEntry().getValue().intact();
+    }
+
     private static String risk(Stalemate stalemate) {
+        if (isOfOneDamagedVoter(stalemate)) {
+            return "The log on %s is damaged. Every write before the damage is kept, and any that was acknowledged after it is lost."
+                    .formatted(names(stalemate.survivors().keySet()));
+        }
         List<NodeId> emptied = stalemate.survivors().keySet().stream()
                 .filter(node -> !stalemate.survivors().get(node).intact())
                 .toList();

@@ -1,5 +1,8 @@
 package dev.shunt.gateway;
 
+import dev.shunt.admin.RecoveryApi.Outage;
+import dev.shunt.log.trust.Stalemate;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +44,18 @@ class OutagesTest {
         levels[1] = 2;
         assertThat(outages.vouch(vouch).problem()).isEmpty();
         assertThat(vouchedFor).hasSize(2);
+    }
+
+    @Test
+    void aSoleVoterIsToldOfNoOthers() {
+        ClusterShape alone = Shapes.onHosts("a");
+        var damaged = new LogReport(1, new LogPosition(1, 5), VoterSet.of(alone.firstVoters()), false, false, false);
+
+        Outage outage = Outages.describe(Stalemate.among(Map.of(new NodeId(0), damaged), alone.firstVoters())
+                .orElseThrow());
+
+        assertThat(outage.awaiting()).contains("the log on node 0 is damaged, and no other node keeps one");
+        assertThat(outage.riskOfVouching().orElseThrow()).contains("Every write before the damage is kept");
     }
 
     private final class Survivors implements Transport {

@@ -253,6 +253,28 @@ class TornLogTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSoleVoterThatCannotReadItsCommitMarkWaitsForAVouch(boolean missing) throws Exception {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            rig.stop(0);
+            Path mark = rig.diskOf(0).resolve("committed");
+            if (missing) {
+                Files.delete(mark);
+            } else {
+                Disks.flipMiddleByte(mark);
+            }
+
+            assertThat(new LogDisk(rig.diskOf(0)).repair().intact()).isFalse();
+            rig.start(0);
+            rig.vouchFor(1);
+            rig.assertHealthy(0);
+            rig.stop(0);
+            assertThat(new LogDisk(rig.diskOf(0)).repair().intact()).isTrue();
+        }
+    }
+
     /** It may be the only copy by then, and must not pass for a witness. */
     @Test
     void soDoesAVoterOfSeveralSoonAfterwards() throws Exception {
@@ -294,7 +316,7 @@ class TornLogTest {
     }
 
     @Test
-    void andDamageToThatRecordCostsNothing() throws IOException {
+    void andDamageToThatRecordCostsAVoterOfSeveralNothing() throws IOException {
         Files.write(segments.resolve("log_inprogress_0"), segment(0, 5));
         disk.committed().raiseTo(5);
         Disks.flipMiddleByte(folder.resolve("alone/committed"));

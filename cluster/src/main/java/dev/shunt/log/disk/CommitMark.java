@@ -30,9 +30,19 @@ public final class CommitMark {
 
     /** Returns once it is flushed. It is written in place, so it needs no room after the first time. */
     public synchronized void raiseTo(long committed) throws IOException {
-        if (covers(committed)) {
-            return;
+        if (!covers(committed)) {
+            write(committed);
         }
+    }
+
+    /** Writes a mark that covers nothing, unless there is a sound one. */
+    synchronized void create() throws IOException {
+        if (!load()) {
+            write(NONE);
+        }
+    }
+
+    private void write(long committed) throws IOException {
         try (var output = new RandomAccessFile(file.toFile(), "rwd")) {
             output.write(encode(committed));
             if (!nameIsFlushed) {
@@ -44,21 +54,21 @@ public final class CommitMark {
         written = committed;
     }
 
-    /** A mark that is missing or damaged says nothing, and is written anew once the voter runs. */
-    synchronized void load() throws IOException {
+    /** False if the mark is missing or damaged. It then covers nothing, and is written anew once the voter runs. */
+    synchronized boolean load() throws IOException {
         byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
         long index = bytes.length == BYTES ? ByteBuffer.wrap(bytes).getLong() : NONE;
-        written = Arrays.equals(bytes, encode(index)) ? index : NONE;
+        boolean sound = Arrays.equals(bytes, encode(index));
+        written = sound ? index : NONE;
+        nameIsFlushed &= sound;
+        return sound;
     }
 
     /** For a log that is to end there: after a loss that has been recorded, or a vouch that gave up its history. */
     void clearIfBeyond(long last) throws IOException {
         if (covers(last + 1)) {
             synchronized (this) {
-                written = NONE;
-                nameIsFlushed = false;
-                Files.deleteIfExists(file);
-                Durable.sync(file.getParent());
+                write(NONE);
             }
         }
     }

@@ -108,14 +108,17 @@ public final class LogDisk {
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
         boolean voteLost = persistedVote.isEmpty() && Files.exists(intact());
-        committed.load();
-        boolean endLost = committed.covers(last.index() + 1);
+        Optional<LogEntryProto> voters = lastVoters(snapshot, log);
+        boolean markLost = !committed.load() && promisesAMark();
+        boolean endLost = committed.covers(last.index() + 1)
+                || (markLost && voters.map(LogDisk::namesASoleVoter).orElse(last.equals(LogPosition.EMPTY)));
         boolean lost = all.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
                 || endLost
                 || voteLost;
         if (lost) {
-            LOG.warn("The log in {} has lost entries or votes, which only the other voters can make good", folder);
+            LOG.warn("The log in {} is damaged, and may have lost entries or votes. Other voters make that good;"
+ + " if there are none, see shunt vouch", folder);
             markNotIntact();
         }
         if (voteLost && Files.exists(persistedVote())) {
@@ -143,7 +146,7 @@ public final class LogDisk {
         committed.clearIfBeyond(last.index());
         flushes.restartAfter(last.index());
         long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
-        return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
+        return new Contents(term, last, voters, snapshot, Files.exists(intact()));
     }
 
     /** Gives the applier what a repair would keep, committed or not, until it has had enough. Changes nothing. */
@@ -170,6 +173,17 @@ public final class LogDisk {
                 }
             }
         }
+    }
+
+    /** Only its commit mark can tell such a voter that its log has lost its end. */
+    private static boolean namesASoleVoter(LogEntryProto voters) {
+        return voters.getConfigurationEntry().getPeersCount() == 1
+                || voters.getConfigurationEntry().getOldPeersCount() == 1;
+    }
+
+    /** Earlier releases left the file {@code intact} empty, and did not always keep a mark. */
+    private boolean promisesAMark() throws IOException {
+        return Files.exists(intact()) && Files.size(intact()) > 0;
     }
 
     private static Optional<LogEntryProto> lastVoters(Optional<SnapshotFile> snapshot, List<LogSegment> log) {
@@ -229,7 +243,8 @@ public final class LogDisk {
 
     public void markIntact() throws IOException {
         if (!Files.exists(intact())) {
-            Durable.write(intact(), new byte[0]);
+            committed.create();
+            Durable.write(intact(), new byte[] {1});
         }
     }
 
