@@ -81,6 +81,7 @@ class TwoOfThreeIT {
 
         Result vouched = asFounder("vouch", "--yes");
         assertThat(vouched.exit()).as(vouched.err()).isZero();
+        assertThat(vouched.out()).contains("These users can log in now:", "shunt (admin)", "watcher (read)");
         assertThat(asFounder("vouch", "--yes").out()).contains("nothing to do");
     }
 

@@ -1,5 +1,7 @@
 package dev.shunt.cli.operate;
 
+import static java.util.stream.Collectors.joining;
+import dev.shunt.admin.UserApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RecoveryApi.Outage;
 import dev.shunt.cli.common.ClusterOptions;
@@ -54,11 +56,22 @@ public final class VouchCommand implements Callable<Integer> {
 
     private int report(AdminClient client, Outage outage) {
         int coordinator = client.status().coordinator();
+        // Nobody who is left may know of a drop that was lost, so all are named.
+        List<UserApi.User> users = client.users();
         cluster.result(
-                Map.of("vouched_for", outage.survivors(), "coordinator", coordinator),
-                () ->
-                        "Node %d coordinates. If anything may have been lost, empty the folder of each missing node before it is started again."
-                                .formatted(coordinator));
+                Map.of("vouched_for", outage.survivors(), "coordinator", coordinator, "users", users),
+                () -> """
+                        Node %d coordinates.%s
+                        These users can log in now: %s.
+                        If a write was lost, so may a drop or a change of role or password be. Make any such change again."""
+                        .formatted(
+                                coordinator,
+                                outage.missing().isEmpty()
+                                        ? ""
+                                        : " If anything may have been lost, empty the folder of each missing node before it is started again.",
+                                users.stream()
+                                        .map(user -> "%s (%s)".formatted(user.name(), user.role()))
+                                        .collect(joining(", "))));
         return Exit.DONE;
     }
 
