@@ -1,5 +1,7 @@
 package dev.shunt.membership;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +38,48 @@ class AddressesIT {
                     AdminClient other = client.through(address)) {
                 assertThat(Postgres.query(connection, "SELECT name FROM place")).containsExactly(List.of("far"));
                 assertThat(other.graphId()).isEqualTo(client.graphId());
+            }
+        }
+    }
+
+    /** It has the same name and graph, and at first the same rows. */
+    @Test
+    void norIsOneAtWhichACopyOfTheClusterAnswers() throws Exception {
+        try (LocalCluster far = LocalCluster.start(folder.resolve("far"), 1)) {
+            far.apply("CREATE TABLE t (id INT PRIMARY KEY);");
+            var command = new ArrayList<>(far.commandOf(0));
+            far.close();
+            Path copy = folder.resolve("copy");
+            try (Stream<Path> files = Files.walk(far.folderOf(0))) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, copy.resolve(far.folderOf(0).relativize(file)));
+                }
+            }
+            String address = "127.0.0.1:" + Ports.reserve(1);
+            command.set(command.indexOf("--peers") + 1, address);
+            command.set(command.indexOf("--dir") + 1, copy.toString());
+            Process near = far.startByHand(0, command);
+            try (var client = new AdminClient(ClusterUrl.parse(far.url()));
+                    var ofCopy = new AdminClient(ClusterUrl.parse("postgresql://shunt@" + address + "/shunt"))) {
+                far.up();
+                eventually(() -> assertThat(ofCopy.status().healthy()).isTrue());
+                assertThat(ofCopy.graphId()).isEqualTo(client.graphId());
+                try (Connection connection = far.connect(0)) {
+                    Postgres.execute(connection, "INSERT INTO t VALUES (1); FLUSH");
+                }
+
+                try (Connection connection = client.open(address);
+                        AdminClient other = client.through(address)) {
+                    assertThat(Postgres.query(connection, "TABLE t")).containsExactly(List.of("1"));
+                    assertThat(other.status().nodes().getFirst().endpoint()).endsWith(":" + far.port(0));
+                }
+                try (Connection connection = client.open("localhost:" + far.port(0))) {
+                    assertThat(connection.getMetaData().getURL())
+                            .as("another way to the cluster itself")
+                            .contains("localhost");
+                }
+            } finally {
+                near.destroyForcibly().waitFor();
             }
         }
     }

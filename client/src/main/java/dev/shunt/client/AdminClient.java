@@ -69,7 +69,7 @@ public final class AdminClient implements AutoCloseable {
     public AdminClient(ClusterUrl url, Consumer<String> delays) {
         this.url = url;
         this.delays = delays;
-        this.addresses = new NodeAddresses(url, AdminClient::graphIdAt);
+        this.addresses = new NodeAddresses(url);
     }
 
     /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
@@ -252,10 +252,9 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** It tries each address once. */
-    private static Optional<String> graphIdAt(ClusterUrl place) {
+    static <R> Optional<R> askOnce(ClusterUrl place, Procedure<Procedure.Empty, R> procedure) {
         try (var client = new AdminClient(place)) {
-            return client.call(MigrationApi.GRAPH_ID, Procedure.NOTHING, QUICK, Duration.ZERO)
-                    .id();
+            return Optional.of(client.call(procedure, Procedure.NOTHING, QUICK, Duration.ZERO));
         } catch (Unreachable | IllegalStateException _) {
             return Optional.empty();
         }

@@ -1,37 +1,37 @@
 package dev.shunt.client;
 
-import java.util.Map;
+import dev.shunt.admin.StatusApi;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /**
  * Checks the addresses that a cluster gives for its nodes. From here they may lead to another cluster, as when this one is
- * reached through a tunnel. Safe from any thread.
+ * reached through a tunnel. That may run on a copy of this one's folders, so only the id of the process tells. Safe from any thread.
  */
 final class NodeAddresses {
     private final ClusterUrl url;
-    private final Function<ClusterUrl, Optional<String>> graphIds;
-    private final Map<ClusterUrl, String> known = new ConcurrentHashMap<>();
+    private final Set<String> checked = ConcurrentHashMap.newKeySet();
 
-    /** {@code graphIds} is empty if nobody answers there, or has no graph yet. */
-    NodeAddresses(ClusterUrl url, Function<ClusterUrl, Optional<String>> graphIds) {
+    NodeAddresses(ClusterUrl url) {
         this.url = url;
-        this.graphIds = graphIds;
+        checked.addAll(url.addresses());
     }
 
-    /** The user's own URL, unless that lists the address or the same cluster answers there. */
+    /** The user's own URL, unless that lists the address or one of the same cluster's processes answers there. */
     ClusterUrl preferring(String address) {
-        boolean isOurs = url.addresses().contains(address)
-                || graphAt(url.only(address))
-                        .filter(id -> graphAt(url).equals(Optional.of(id)))
-                        .isPresent();
-        return isOurs ? url.startingWith(address) : url;
+        if (!checked.contains(address) && leadsToOurs(address)) {
+            checked.add(address);
+        }
+        return checked.contains(address) ? url.startingWith(address) : url;
     }
 
-    private Optional<String> graphAt(ClusterUrl place) {
-        Optional<String> id = Optional.ofNullable(known.get(place)).or(() -> graphIds.apply(place));
-        id.ifPresent(found -> known.put(place, found));
-        return id;
+    private boolean leadsToOurs(String address) {
+        Optional<String> found =
+                AdminClient.askOnce(url.only(address), StatusApi.PROCESS).map(StatusApi.NodeProcess::id);
+        return found.isPresent()
+                && AdminClient.askOnce(url, StatusApi.STATUS).stream()
+                        .flatMap(status -> status.nodes().stream())
+                        .anyMatch(node -> node.processId().equals(found));
     }
 }

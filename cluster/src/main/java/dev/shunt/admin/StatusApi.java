@@ -18,6 +18,10 @@ public interface StatusApi {
     Procedure<Procedure.Empty, Status> STATUS =
             new Procedure<>("status", Role.READ, Procedure.Empty.class, Status.class);
 
+    /** The node that is asked answers this itself. */
+    Procedure<Procedure.Empty, NodeProcess> PROCESS =
+            new Procedure<>("process", Role.READ, Procedure.Empty.class, NodeProcess.class);
+
     /** The one to poll. */
     Procedure<Vitals.Request, Vitals> VITALS = new Procedure<>("vitals", Role.READ, Vitals.Request.class, Vitals.class);
 
@@ -111,7 +115,17 @@ public interface StatusApi {
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}
 
-    /** {@code slow} is "processor", "disk" or "network" while the node counts as slow. */
+    /** A node draws its {@code id} at each start and keeps it on no disk, so no copy of the cluster has the same. */
+    record NodeProcess(String id) {
+        public static NodeProcess of(long incarnation) {
+            return new NodeProcess(Long.toHexString(incarnation));
+        }
+    }
+
+    /**
+     * @param slow "processor", "disk" or "network" while the node counts as slow
+     * @param processId that of its {@link NodeProcess}, while it is up
+     */
     record NodeStatus(
             int node,
             String host,
@@ -122,7 +136,8 @@ public interface StatusApi {
             int shardsLed,
             int replicas,
             int replicasBehind,
-            Optional<String> slow) {
+            Optional<String> slow,
+            Optional<String> processId) {
         /** The earlier name of {@link #membershipState}, which scripts may still read. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public MembershipState standing() {

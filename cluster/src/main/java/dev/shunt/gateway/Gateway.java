@@ -1,5 +1,6 @@
 package dev.shunt.gateway;
 
+import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
@@ -64,6 +65,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Scratch scratch;
     private final Outages outages;
     private final long maxWriteBytes;
+    private final StatusApi.NodeProcess process;
     private volatile Optional<String> slowIn = Optional.empty();
 
     public Gateway(
@@ -74,6 +76,7 @@ public final class Gateway implements Database, Worker.Readers {
             SpillSpace spill,
             Scratch scratch,
             Supplier<ClusterShape> shape) {
+        process = StatusApi.NodeProcess.of(incarnation);
         this.scratch = scratch;
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
@@ -190,6 +193,9 @@ public final class Gateway implements Database, Worker.Readers {
     public String administer(String command, String request) {
         if (command.equals(Backup.BEGIN_BACKUP.name())) {
             return Json.write(backups.begin(Requests.read(request, Backup.Begin.class)));
+        }
+        if (command.equals(StatusApi.PROCESS.name())) {
+            return Json.write(process);
         }
         if (command.equals(RecoveryApi.DIAGNOSE.name())) {
             return Json.write(outages.diagnose());

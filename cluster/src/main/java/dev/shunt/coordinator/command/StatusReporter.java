@@ -196,6 +196,8 @@ final class StatusReporter {
                 roster.slowIn(node)
                         .or(() -> Optional.of(Resource.DISK).filter(_ -> generations.avoidsDiskOf(node)))
                         .filter(_ -> roster.reports().containsKey(node))
-                        .map(Resource::toString));
+                        .map(Resource::toString),
+                Optional.ofNullable(roster.reports().get(node))
+                        .map(report -> StatusApi.NodeProcess.of(report.incarnation()).id()));
     }
 }
