@@ -2,7 +2,6 @@ package dev.shunt.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;

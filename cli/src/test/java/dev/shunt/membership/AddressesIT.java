@@ -1,7 +1,5 @@
 package dev.shunt.membership;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +9,13 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Ports;
 import dev.shunt.testing.Postgres;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,11 +1,11 @@
 package dev.shunt.gateway;
 
-import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;

@@ -108,10 +108,10 @@ final class Outages {
                         ? "Waiting for shunt vouch, as the log on %s is damaged, and no other node keeps one."
                                 .formatted(names(stalemate.survivors().keySet()))
                         : stalemate.missing().isEmpty()
-                        ? "Waiting for shunt vouch, as too many of the log's voters have empty or damaged disks, or lack entries that another node has."
-                        : ("Waiting for %s. A node that has restarted cannot otherwise tell whether its disk is an old copy."
-                                        + " If that is gone for good, see shunt vouch.")
-                                .formatted(missing);
+                                ? "Waiting for shunt vouch, as too many of the log's voters have empty or damaged disks, or lack entries that another node has."
+                                : ("Waiting for %s. A node that has restarted cannot otherwise tell whether its disk is an old copy."
+                                                + " If that is gone for good, see shunt vouch.")
+                                        .formatted(missing);
         };
     }
 

@@ -1,15 +1,14 @@
 package dev.shunt.gateway;
 
-import dev.shunt.admin.RecoveryApi.Outage;
-import dev.shunt.log.trust.Stalemate;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.RecoveryApi.Outage;
 import dev.shunt.admin.RecoveryApi.Vouch;
 import dev.shunt.log.raft.LogMessages;
 import dev.shunt.log.trust.LogPosition;
 import dev.shunt.log.trust.LogReport;
+import dev.shunt.log.trust.Stalemate;
 import dev.shunt.log.trust.VoterSet;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.testing.Shapes;
@@ -20,6 +19,7 @@ import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package dev.shunt.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.FoundingSource;
@@ -18,6 +16,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Settles the {@link Founding} of a node whose folder does not yet name one, from what its peers greet it with. */
 final class FoundingDiscovery implements FoundingSource {

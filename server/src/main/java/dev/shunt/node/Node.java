@@ -1,7 +1,5 @@
 package dev.shunt.node;
 
-import dev.shunt.log.disk.LogDisk;
-import dev.shunt.log.Work;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
@@ -18,6 +16,8 @@ import dev.shunt.load.HashFile;
 import dev.shunt.load.KeyReader;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
+import dev.shunt.log.Work;
+import dev.shunt.log.disk.LogDisk;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;

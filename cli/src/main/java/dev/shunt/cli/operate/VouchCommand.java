@@ -1,9 +1,10 @@
 package dev.shunt.cli.operate;
 
 import static java.util.stream.Collectors.joining;
-import dev.shunt.admin.UserApi;
+
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RecoveryApi.Outage;
+import dev.shunt.admin.UserApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -63,8 +64,7 @@ public final class VouchCommand implements Callable<Integer> {
                 () -> """
                         Node %d coordinates.%s
                         These users can log in now: %s.
-                        If a write was lost, so may a drop or a change of role or password be. Make any such change again."""
-                        .formatted(
+                        If a write was lost, so may a drop or a change of role or password be. Make any such change again.""".formatted(
                                 coordinator,
                                 outage.missing().isEmpty()
                                         ? ""

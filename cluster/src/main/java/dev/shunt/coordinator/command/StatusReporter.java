@@ -198,6 +198,7 @@ final class StatusReporter {
                         .filter(_ -> roster.reports().containsKey(node))
                         .map(Resource::toString),
                 Optional.ofNullable(roster.reports().get(node))
-                        .map(report -> StatusApi.NodeProcess.of(report.incarnation()).id()));
+                        .map(report ->
+                                StatusApi.NodeProcess.of(report.incarnation()).id()));
     }
 }

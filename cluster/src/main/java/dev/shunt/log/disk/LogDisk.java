@@ -70,7 +70,8 @@ public final class LogDisk {
     }
 
     public void formatIfUnused() throws IOException {
-        if (!Files.exists(intact()) && PersistedVote.read(persistedVote()).map(PersistedVote::term).orElse(0L) == 0) {
+        if (!Files.exists(intact())
+                && PersistedVote.read(persistedVote()).map(PersistedVote::term).orElse(0L) == 0) {
             format();
         }
     }
@@ -117,8 +118,10 @@ public final class LogDisk {
                 || endLost
                 || voteLost;
         if (lost) {
-            LOG.warn("The log in {} is damaged, and may have lost entries or votes. Other voters make that good;"
- + " if there are none, see shunt vouch", folder);
+            LOG.warn(
+                    "The log in {} is damaged, and may have lost entries or votes. Other voters make that good;"
+                            + " if there are none, see shunt vouch",
+                    folder);
             markNotIntact();
         }
         if (voteLost && Files.exists(persistedVote())) {

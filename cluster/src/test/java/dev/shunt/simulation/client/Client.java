@@ -12,7 +12,6 @@ import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
-import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
@@ -35,7 +34,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads and writes through one node, and reports all that it sends and gets to the audits. */
