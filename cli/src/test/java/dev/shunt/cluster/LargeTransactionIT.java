@@ -1,5 +1,6 @@
 package dev.shunt.cluster;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -100,11 +100,14 @@ final class Member {
     }
 
     void start(boolean founded) throws IOException {
-        if (founded && firstVoters.contains(self)) {
+        boolean founder = founded && firstVoters.contains(self);
+        if (founder) {
             disk.formatIfUnused();
-            floor = Optional.of(Floor.NONE);
         }
         rest();
+        if (founder && resting.orElseThrow().term() == 0) {
+            floor = Optional.of(Floor.NONE);
+        }
     }
 
     void tick() throws IOException {

@@ -70,7 +70,7 @@ public final class VouchCommand implements Callable<Integer> {
                                         ? ""
                                         : " If anything may have been lost, empty the folder of each missing node before it is started again.",
                                 users.stream()
-                                        .map(user -> "%s (%s)".formatted(user.name(), user.role()))
+                                        .map(user -> "%s (%s)".formatted(user.name(), user.role().sqlName()))
                                         .collect(joining(", "))));
         return Exit.DONE;
     }
