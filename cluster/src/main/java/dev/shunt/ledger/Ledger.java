@@ -632,7 +632,7 @@ public final class Ledger implements LogApplier {
                 interim,
                 semantics,
                 Optional.of(twinned).filter(some -> !some.equals(TwinnedLoads.NONE)));
-        return output -> Codec.write(saved, output);
+        return new LedgerSnapshot(saved);
     }
 
     @Override

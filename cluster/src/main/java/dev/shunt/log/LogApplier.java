@@ -24,5 +24,8 @@ public interface LogApplier {
 
     interface Snapshot {
         void writeTo(OutputStream output) throws IOException;
+
+        /** The same in every process that has applied the same entries, or restored a snapshot of them. */
+        long digest();
     }
 }

@@ -50,6 +50,7 @@ final class Member {
     private final Host host;
     private final LogDisk disk;
     private final Survey survey;
+    private final LedgerAudit audit;
     private final SortedSet<NodeId> firstVoters;
 
     private volatile Optional<RaftVoter> voter = Optional.empty();
@@ -78,6 +79,7 @@ final class Member {
         this.firstVoters = firstVoters;
         members = firstVoters;
         self = transport.self();
+        audit = new LedgerAudit(transport);
         host = new Host(transport, disk, applier, budget, () -> trusted, fatal);
     }
 
@@ -92,6 +94,10 @@ final class Member {
 
     void setMembers(Set<NodeId> nodes) {
         members = nodes;
+    }
+
+    LedgerAudit audit() {
+        return audit;
     }
 
     /** Empty while the voter is being opened or closed. */
@@ -234,6 +240,10 @@ final class Member {
         return candidacy.answer(true, sought);
     }
 
+    LogMessages.Digest digestFor(LogMessages.Digest theirs) throws IOException {
+        return requireVoter().digestFor(theirs);
+    }
+
     byte[] stand(byte[] request) throws IOException {
         if (!trusted) {
             throw new IOException(self + " may not stand before it has caught up");
@@ -283,12 +293,17 @@ final class Member {
     /** Ratis cannot take back what it has committed, and would refuse this leader for ever. */
     private void giveUpHistory() throws IOException {
         LOG.warn("This node's log has committed entries that a vouch gave up, so it starts again with an empty one");
+        giveUpLog();
+        throw new IOException(self + " has given up its log");
+    }
+
+    /** The files are kept aside, and the node then catches up as one with an empty disk does. */
+    private void giveUpLog() throws IOException {
         orDie(() -> {
             close();
             disk.condemn();
             rest();
         });
-        throw new IOException(self + " has given up its log");
     }
 
     /** Ratis votes only for a node that its own log names, and the third may be the only one that can win. */
@@ -327,6 +342,9 @@ final class Member {
             throw new IOException("Ratis has closed the log");
         } else if (open.isAlive() && !open.hasStoppedStanding()) {
             open.checkLeadership();
+            if (audit.isOutvoted(open)) {
+                giveUpLog();
+            }
         } else {
             rest();
         }

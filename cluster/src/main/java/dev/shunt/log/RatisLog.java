@@ -13,6 +13,7 @@ import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -97,6 +98,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         serve(LogMessages.VOUCH, thread, member::vouch);
         serve(LogMessages.STAND, thread, member::stand);
         serve(LogMessages.APPEND, thread, member::follow);
+        serve(LogMessages.DIGEST, thread, member::digestFor);
         serve(LogMessages.SNAPSHOT, thread, member::receive);
         serve(
                 LogMessages.TERM,
@@ -188,6 +190,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** For tests, which share a process among nodes. */
     void insteadOfHalting(Consumer<Throwable> action) {
         onFatal = action;
+    }
+
+    /** For tests. */
+    void compareLedgersEvery(Duration interval) {
+        member.audit().markEvery(interval);
     }
 
     private void expect(NodeId node) {

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ final class Ledger implements LogApplier {
 
     private final List<Long> numbers = new ArrayList<>();
     private int entriesApplied;
+    private long misread;
     private volatile boolean leads;
     private volatile long term;
     private volatile boolean allowsSnapshot = true;
@@ -33,6 +35,11 @@ final class Ledger implements LogApplier {
     /** Without those that came in a snapshot. */
     synchronized int entriesApplied() {
         return entriesApplied;
+    }
+
+    /** As a bug would, each time that it applies the entry. */
+    synchronized void misread(long number) {
+        misread = number;
     }
 
     void allowSnapshots(boolean allowed) {
@@ -62,22 +69,31 @@ final class Ledger implements LogApplier {
         if (number == POISON) {
             throw new IllegalStateException("poisoned");
         }
-        numbers.add(number);
+        numbers.add(number == misread ? -number : number);
         entriesApplied++;
         return ByteBuffer.allocate(Integer.BYTES).putInt(numbers.size() - 1).array();
     }
 
     @Override
     public Snapshot snapshot() {
-        List<Long> captured = numbers();
-        return output -> {
+        return new Numbers(numbers());
+    }
+
+    private record Numbers(List<Long> captured) implements Snapshot {
+        @Override
+        public void writeTo(OutputStream output) throws IOException {
             try (var data = new DataOutputStream(output)) {
                 data.writeInt(captured.size());
                 for (long number : captured) {
                     data.writeLong(number);
                 }
             }
-        };
+        }
+
+        @Override
+        public long digest() {
+            return captured.hashCode();
+        }
     }
 
     @Override

@@ -65,13 +65,14 @@ public final class VouchCommand implements Callable<Integer> {
                         Node %d coordinates.%s
                         These users can log in now: %s.
                         If a write was lost, so may a drop or a change of role or password be. Make any such change again.""".formatted(
-                                coordinator,
-                                outage.missing().isEmpty()
-                                        ? ""
-                                        : " If anything may have been lost, empty the folder of each missing node before it is started again.",
-                                users.stream()
-                                        .map(user -> "%s (%s)".formatted(user.name(), user.role().sqlName()))
-                                        .collect(joining(", "))));
+                        coordinator,
+                        outage.missing().isEmpty()
+                                ? ""
+                                : " If anything may have been lost, empty the folder of each missing node before it is started again.",
+                        users.stream()
+                                .map(user -> "%s (%s)"
+                                        .formatted(user.name(), user.role().sqlName()))
+                                .collect(joining(", "))));
         return Exit.DONE;
     }
 

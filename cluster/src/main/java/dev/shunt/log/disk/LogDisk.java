@@ -3,6 +3,7 @@ package dev.shunt.log.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import dev.shunt.log.DigestMark;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
@@ -166,10 +167,9 @@ public final class LogDisk {
         LogPosition base = snapshot.map(SnapshotFile::last).orElse(LogPosition.EMPTY);
         for (LogSegment segment : logThatContinues(base, LogSegment.readAll(segments))) {
             for (LogEntryProto entry : segment.readEntries()) {
-                if (entry.getIndex() > base.index() && entry.hasStateMachineLogEntry()) {
-                    var _ = applier.apply(
-                            entry.getTerm(),
-                            entry.getStateMachineLogEntry().getLogData().toByteArray());
+                byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+                if (entry.getIndex() > base.index() && entry.hasStateMachineLogEntry() && !DigestMark.is(bytes)) {
+                    var _ = applier.apply(entry.getTerm(), bytes);
                     if (enough.getAsBoolean()) {
                         return;
                     }

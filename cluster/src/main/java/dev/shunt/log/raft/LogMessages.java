@@ -25,7 +25,17 @@ public final class LogMessages {
     public static final Endpoint<SnapshotPiece, Boolean> SNAPSHOT =
             new Endpoint<>("log.snapshot", SnapshotPiece.class, Boolean.class);
 
+    /** One voter's latest digest for another's. It fails while there is none, or a snapshot is being written because they differ. */
+    public static final Endpoint<Digest, Digest> DIGEST = new Endpoint<>("log.digest", Digest.class, Digest.class);
+
     private LogMessages() {}
+
+    /** Of a voter's ledger, when it had applied the log up to a {@link dev.shunt.log.DigestMark}. */
+    public record Digest(LogPosition at, long value) {
+        public boolean contradicts(Digest other) {
+            return at.equals(other.at) && value != other.value;
+        }
+    }
 
     /** Ratis's reply, and whether the follower may vote and stand without conditions. */
     public record Appended(byte[] reply, boolean trusted) {}

@@ -1,5 +1,6 @@
 package dev.shunt.log.raft;
 
+import dev.shunt.log.DigestMark;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.disk.CommitMark;
 import dev.shunt.log.disk.FlushIntent;
@@ -45,15 +46,19 @@ final class Machine extends BaseStateMachine {
     private final Supplier<OptionalLong> termLed;
     private final LongConsumer onSnapshot;
     private final LongConsumer beforeApplying;
+    private final Digests digests = new Digests();
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-snapshot").daemon().factory());
 
     private volatile Optional<SnapshotFile> snapshot;
     private volatile long snapshotBytes;
     private volatile boolean usurped;
+    private volatile boolean hasUnmarkedEntries;
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private Future<?> marking = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
+    private long snapshotTriedAt;
+    private Optional<Applied> lastApplied = Optional.empty();
     private Optional<LogEntryProto> voters;
     private OptionalLong announcedTerm = OptionalLong.empty();
 
@@ -130,8 +135,10 @@ final class Machine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         var result = new CompletableFuture<Message>();
         orDie(() -> {
-            byte[] reply = applier.apply(
-                    entry.getTerm(),
+            lastApplied =
+                    Optional.of(new Applied(new LogPosition(entry.getTerm(), entry.getIndex()), voters.orElseThrow()));
+            byte[] reply = apply(
+                    lastApplied.get().position,
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             snapshotIfDue(entry);
@@ -140,18 +147,48 @@ final class Machine extends BaseStateMachine {
         return result;
     }
 
+    private byte[] apply(LogPosition position, byte[] entry) {
+        hasUnmarkedEntries = !DigestMark.is(entry);
+        if (hasUnmarkedEntries) {
+            return applier.apply(position.term(), entry);
+        }
+        digests.take(position, applier.snapshot());
+        return new byte[0];
+    }
+
+    boolean hasUnmarkedEntries() {
+        return hasUnmarkedEntries;
+    }
+
+    Optional<LogMessages.Digest> digest() {
+        return digests.latest();
+    }
+
+    /** Begins a snapshot, unless one has been tried since this entry was applied. Says whether that has ended. */
+    synchronized boolean trySnapshotSince(long index) {
+        if (writing.isDone() && snapshotTriedAt < index && applier.allowsSnapshot()) {
+            beginSnapshot();
+        }
+        return writing.isDone()
+                || snapshot.filter(file -> file.last().index() >= index).isPresent();
+    }
+
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
     private void snapshotIfDue(LogEntryProto applied) {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         if (writing.isDone()
                 && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)
                 && applier.allowsSnapshot()) {
-            bytesSinceSnapshot = 0;
-            var last = new LogPosition(applied.getTerm(), applied.getIndex());
-            LogEntryProto votersThen = voters.orElseThrow();
-            LogApplier.Snapshot state = applier.snapshot();
-            writing = CompletableFuture.runAsync(() -> orDie(() -> write(last, votersThen, state)), writer);
+            beginSnapshot();
         }
+    }
+
+    private void beginSnapshot() {
+        Applied last = lastApplied.orElseThrow();
+        bytesSinceSnapshot = 0;
+        snapshotTriedAt = last.position.index();
+        LogApplier.Snapshot state = applier.snapshot();
+        writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state)), writer);
     }
 
     private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state) {
@@ -237,6 +274,7 @@ final class Machine extends BaseStateMachine {
     /** Waits for a snapshot that is being written. */
     @Override
     public void close() {
+        digests.close();
         writer.close();
     }
 
@@ -248,6 +286,9 @@ final class Machine extends BaseStateMachine {
             throw e;
         }
     }
+
+    /** An entry, and the one that had last set the voters then. */
+    private record Applied(LogPosition position, LogEntryProto voters) {}
 
     /** Ratis never sees a snapshot's files. */
     private record Summary(TermIndex last) implements SnapshotInfo {

@@ -2,6 +2,7 @@ package dev.shunt.log.raft;
 
 import static java.util.stream.Collectors.toCollection;
 
+import dev.shunt.log.DigestMark;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.log.disk.CommitMark;
 import dev.shunt.log.disk.LogDisk;
@@ -170,6 +171,29 @@ public final class RaftVoter implements AutoCloseable {
     public CompletableFuture<byte[]> append(byte[] entry) {
         OptionalLong term = termLed();
         return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
+    }
+
+    /** On the leader, has every voter take a digest of its ledger, if anything has been applied since the last. */
+    public void markForDigest() {
+        if (machine.hasUnmarkedEntries()) {
+            var _ = append(DigestMark.entry());
+        }
+    }
+
+    public Optional<LogMessages.Digest> digest() {
+        return machine.digest();
+    }
+
+    /**
+     * Whichever of two voters is wrong must then copy the other's ledger, as the log would lead it astray again. So it hears of
+     * the difference only once there is a snapshot to send it.
+     */
+    public LogMessages.Digest digestFor(LogMessages.Digest theirs) throws IOException {
+        LogMessages.Digest own = digest().orElseThrow(() -> new IOException(self + " has taken no digest yet"));
+        if (own.contradicts(theirs) && !machine.trySnapshotSince(own.at().index())) {
+            throw new IOException(self + " is writing a snapshot");
+        }
+        return own;
     }
 
     public long term() {

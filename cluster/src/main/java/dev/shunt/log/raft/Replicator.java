@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -186,7 +187,10 @@ final class Replicator extends LogAppenderBase {
     private void step() throws IOException, InterruptedException, ExecutionException {
         long next = nextIndex();
         TermIndex previous = getPrevious(next);
-        if (previous == null && (next > 0 || getRaftLog().getStartIndex() > 0)) {
+        // An empty follower takes the snapshot though the log is whole, as it may have given up a ledger that it got
+        // from the log.
+        if (previous == null
+                && (next > 0 || getRaftLog().getStartIndex() > 0 || snapshot().isPresent())) {
             sendSnapshot();
             return;
         }
@@ -250,9 +254,12 @@ final class Replicator extends LogAppenderBase {
         }
     }
 
+    private Optional<SnapshotFile> snapshot() {
+        return ((Machine) getServer().getStateMachine()).snapshot();
+    }
+
     private void sendSnapshot() throws IOException, InterruptedException, ExecutionException {
-        SnapshotFile snapshot =
-                ((Machine) getServer().getStateMachine()).snapshot().orElseThrow();
+        SnapshotFile snapshot = snapshot().orElseThrow();
         oldestNeeded = snapshot.last().index();
         try (InputStream input = Files.newInputStream(snapshot.path())) {
             if (SnapshotFile.verify(snapshot.path()).isEmpty()) {

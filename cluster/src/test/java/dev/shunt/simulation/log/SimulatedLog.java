@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 
 /** One process's view of the log. It hears late that it was deposed, and may apply its successor's entries before. */
 final class SimulatedLog implements ReplicatedLog {
+    private static final int ENTRIES_BETWEEN_DIGESTS = 32;
+
     private record Awaited(LogGroup.Proposal proposal, CompletableFuture<byte[]> result) {}
 
     private final World world;
@@ -159,6 +161,7 @@ final class SimulatedLog implements ReplicatedLog {
             restore();
             applied = entries.size();
         }
+        int before = applied;
         while (applied < entries.size()) {
             LogGroup.Committed next = entries.get(applied++);
             byte[] verdict =
@@ -168,6 +171,14 @@ final class SimulatedLog implements ReplicatedLog {
                 world.count("log: a deposed leader applied a later entry");
             }
             answer(next.proposal(), verdict);
+        }
+        if (applied / ENTRIES_BETWEEN_DIGESTS > before / ENTRIES_BETWEEN_DIGESTS) {
+            // The witness has never been restored, and most others have.
+            world.check(
+                    applier.snapshot().digest() == group.witness().snapshot().digest(),
+                    "the ledger of %s has its own digest after entry %d",
+                    node(),
+                    applied);
         }
     }
 

@@ -1,0 +1,72 @@
+package dev.shunt.log;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LedgerAuditTest {
+    @TempDir
+    Path folder;
+
+    /** Node 0 leads. A replay of the log would mislead the wrong one again. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 2", "5, 0"})
+    void aVoterThatDiffersKeepsItsLedgerAsideAndCopiesThatOfTheOthers(int voters, int wrong) throws IOException {
+        try (var rig = new LogRig(folder, voters, voters)) {
+            int[] all = IntStream.range(0, voters).toArray();
+            rig.lead(0, all);
+            rig.ledger(wrong).misread(5);
+            rig.writeLittle();
+
+            compareOften(rig, all);
+
+            eventually(() -> assertThat(rig.diskOf(wrong).resolve("damaged")).isNotEmptyDirectory());
+            rig.assertHealthy(all);
+            rig.writeLittle();
+            rig.assertHealthy(all);
+            assertThat(IntStream.of(all).filter(node -> node != wrong))
+                    .allSatisfy(node ->
+                            assertThat(rig.diskOf(node).resolve("damaged")).doesNotExist());
+        }
+    }
+
+    @Test
+    void withoutAMajorityNobodyGivesUpALedger() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.lead(0, 0, 1, 2);
+            rig.stop(2);
+            rig.ledger(1).misread(5);
+            rig.writeLittle();
+
+            compareOften(rig, 0, 1);
+
+            for (int node = 0; node < 2; node++) {
+                Path disk = rig.diskOf(node);
+                eventually(() -> assertThat(Disks.files(disk, "snapshot-.*"))
+                        .as("it has heard of the difference")
+                        .isNotEmpty());
+            }
+            rig.writeLittle();
+            eventually(() -> assertThat(rig.ledger(1).numbers()).hasSize(20).contains(-5L));
+
+            rig.start(2);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            assertThat(rig.diskOf(0).resolve("damaged")).doesNotExist();
+        }
+    }
+
+    private static void compareOften(LogRig rig, int... nodes) {
+        IntStream.of(nodes).forEach(node -> rig.log(node).compareLedgersEvery(Duration.ofSeconds(1)));
+    }
+}
