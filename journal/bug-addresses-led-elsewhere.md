@@ -15,3 +15,8 @@ And those addresses came from the log, though one on the command line wins over 
 **Test.** `AddressesIT`. Both cases failed before.
 
 **Cost.** One more login for each node that `--url` does not list, and one for `--url`. Clusters that were started from copies of the same folders have one id, and are not told apart.
+
+## Copies of one cluster
+A cluster on a copy of the folders, as for a trial of a migration, has the same graph's id and the same name. Nothing on a disk can tell them apart. Each process already draws a random number at its start,
+with which the coordinator fences its orders. `status` now gives those, a node tells its own, and an address is used only if the process that answers there is in the `status` from `--url`.
+The cost is the same two logins. Test: `AddressesIT.norIsOneAtWhichACopyOfTheClusterAnswers`.

@@ -38,6 +38,8 @@ leaves a row that reads go on showing. Beside an `UPDATE`, deleting it first wou
 A statement that is run again after a conflict does not know its keys while it reads, so all within its bounds are locked for that time.
 
 ## A blind load gives way
+*This was [taken back](bug-copy-overwrote-later-writes.md).*
+
 A load that has read, counted and deleted nothing, and moves no source's offset, could as well have committed later, and its client has not been answered yet. So it counts as committed at its end,
 which is where readers see it. Another transaction's change of one of its keys is readdressed in the ledger to the table's twin alone: readers see it at once, and the live table, which has or will get the load's row,
 never does. A `DELETE` counts in the twin and in such pending changes, and waits for nothing. Whoever has read a key from a twin and commits after the load's end still conflicts.
