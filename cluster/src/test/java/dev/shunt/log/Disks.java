@@ -23,7 +23,10 @@ final class Disks {
     static void copy(Path from, Path to) throws IOException {
         wipe(to);
         for (Path path : everythingIn(from)) {
-            Files.copy(path, to.resolve(from.relativize(path)));
+            // Ratis, if it runs, may rename such a file at any moment, and never reads one.
+            if (!path.toString().endsWith(".tmp")) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import dev.shunt.topology.Peer;
 import dev.shunt.transport.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -127,6 +128,8 @@ final class LogRig implements AutoCloseable {
                 ledger,
                 BUDGET_BYTES);
         log.insteadOfHalting(halts::add);
+        // Tests count on a log that grows only by their own entries.
+        log.compareLedgersEvery(Duration.ofDays(1));
         members.ifPresent(log::setMembers);
         membersKnownToOthers.ifPresent(
                 known -> log.learnMembersThrough(_ -> CompletableFuture.runAsync(() -> log.setMembers(known))));

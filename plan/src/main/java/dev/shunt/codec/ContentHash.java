@@ -48,8 +48,9 @@ public final class ContentHash {
                         .mapToLong(entry -> mix(mix(1, of(entry.getKey())), of(entry.getValue())))
                         .sum();
             case Number _, Boolean _, Character _ -> of(value.toString());
-            case Record record when !(record instanceof Datum) -> ofRecord(record);
-            default -> value.getClass().isArray() ? ofArray(value) : ofBytes(RowCodec.encode(new Object[] {value}));
+            case Datum datum -> ofBytes(RowCodec.encode(new Object[] {datum}));
+            case Record record -> ofRecord(record);
+            default -> value.getClass().isArray() ? ofArray(value) : ofBytes(Codec.encode(value));
         };
     }
 

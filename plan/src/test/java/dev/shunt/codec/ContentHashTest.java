@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,8 @@ class ContentHashTest {
                                 new Holder(Map.of(1L, 4L, 3L, 2L), null),
                                 new Holder(Optional.of(0L), null),
                                 new Holder(Optional.empty(), null),
+                                new Holder(OptionalInt.of(1), null),
+                                new Holder(OptionalInt.of(2), null),
                                 new Holder(new byte[] {0}, new long[] {1}),
                                 new Holder(new byte[] {1}, new long[] {1}),
                                 new Holder(new byte[] {1}, new long[] {2}),
