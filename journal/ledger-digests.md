@@ -17,7 +17,8 @@ digest at it. A voter acts only if a majority of the voters shares another one. 
 That alone is not enough. A leader with its whole log would send that, and the same bug would lead to the same ledger. So a voter that hears of a difference writes a snapshot before it answers,
 and a leader sends its snapshot to any follower that has nothing.
 
-**Cost.** One entry of 13 bytes and two calls for each voter every 10 s, and none while the cluster is idle. MEASURED
+**Cost.** One entry of 13 bytes and two calls for each voter every 10 s, and none while the cluster is idle. On three nodes under `shunt bench --rows 20000 --rate 200 --changes 4`, with Larkspur's graph, hashing took 0.21 to 0.25 s of processor time on each node in two minutes,
+and no digest differed. It was not measured with a full backlog, whose rows go through CRC32C once.
 
 **What is left.** A wrong leader acts for up to 10 s before it is found, and what it told clients stays told. A sole voter has nobody to compare with. A bug that all voters share is not seen.
 
