@@ -618,7 +618,7 @@ public final class Ledger implements LogApplier {
                 semantics,
                 twinned,
                 holdsUpgrades);
-        return output -> Codec.write(saved, output);
+        return new LedgerSnapshot(saved);
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Optional;
  *
  * @param rows absent while the load has only reserved its place, and all keys within the bounds are locked
  * @param source whose offset the load has moved. Its later rows must not be seen first
+ * @param blind only for replaying old logs, in which writers went before a blind load, and were overwritten by it
  */
 public record LoadLocks(long load, List<KeyBounds> bounds, Optional<LoadManifest> rows, Optional<String> source) {
 

@@ -13,6 +13,7 @@ import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -88,15 +89,16 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /**
      * Returns at once. The applier hears when this node is elected.
      *
-     * @param firstStart lets one of the first voters begin an empty log; must never be true for a disk that was wiped
+     * @param founded true only if this process has just founded the cluster, so that its node has never voted
      */
-    public void start(boolean firstStart) {
-        thread.execute(() -> orFail(() -> member.start(firstStart)));
+    public void start(boolean founded) {
+        thread.execute(() -> orFail(() -> member.start(founded)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
         serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
         serve(LogMessages.VOUCH, thread, member::vouch);
         serve(LogMessages.STAND, thread, member::stand);
         serve(LogMessages.APPEND, thread, member::follow);
+        serve(LogMessages.DIGEST, thread, member::digestFor);
         serve(LogMessages.SNAPSHOT, thread, member::receive);
         serve(
                 LogMessages.TERM,
@@ -188,6 +190,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** For tests, which share a process among nodes. */
     void insteadOfHalting(Consumer<Throwable> action) {
         onFatal = action;
+    }
+
+    /** For tests. */
+    void compareLedgersEvery(Duration interval) {
+        member.audit().markEvery(interval);
     }
 
     private void expect(NodeId node) {

@@ -16,6 +16,8 @@ import dev.shunt.load.HashFile;
 import dev.shunt.load.KeyReader;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
+import dev.shunt.log.Work;
+import dev.shunt.log.disk.LogDisk;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;
@@ -180,7 +182,7 @@ public final class Node {
         transport.start();
         imported.ifPresentOrElse(
                 start -> log.start(start.beginsLog()),
-                () -> discovery.mayBeginLog().thenAccept(log::start));
+                () -> discovery.hasFounded().thenAccept(log::start));
         users.start();
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
@@ -197,13 +199,20 @@ public final class Node {
 
     private static FoundingDiscovery discover(NodeSettings settings, NodeFolder folder, Founding saved) {
         var identity = new FolderIdentity(folder, settings);
-        return new FoundingDiscovery(settings, saved, () -> Duration.ofNanos(System.nanoTime()), founding -> {
-            try {
-                identity.save(founding);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        return new FoundingDiscovery(
+                settings,
+                saved,
+                () -> Duration.ofNanos(System.nanoTime()),
+                founding -> unchecked(() -> identity.save(founding)),
+                () -> unchecked(new LogDisk(folder.log())::formatIfUnused));
+    }
+
+    private static void unchecked(Work work) {
+        try {
+            work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A node is of use without its console, and whoever scrapes its metrics will notice. */

@@ -3,6 +3,7 @@ package dev.shunt.log.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import dev.shunt.log.DigestMark;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
@@ -69,8 +70,11 @@ public final class LogDisk {
         return committed;
     }
 
-    public boolean wasEverUsed() {
-        return Files.exists(persistedVote()) || Files.exists(intact());
+    public void formatIfUnused() throws IOException {
+        if (!Files.exists(intact())
+                && PersistedVote.read(persistedVote()).map(PersistedVote::term).orElse(0L) == 0) {
+            format();
+        }
     }
 
     public void format() throws IOException {
@@ -106,14 +110,19 @@ public final class LogDisk {
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
         boolean voteLost = persistedVote.isEmpty() && Files.exists(intact());
-        committed.load();
-        boolean endLost = committed.covers(last.index() + 1);
+        Optional<LogEntryProto> voters = lastVoters(snapshot, log);
+        boolean markLost = !committed.load() && promisesAMark();
+        boolean endLost = committed.covers(last.index() + 1)
+                || (markLost && voters.map(LogDisk::namesASoleVoter).orElse(last.equals(LogPosition.EMPTY)));
         boolean lost = all.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
                 || endLost
                 || voteLost;
         if (lost) {
-            LOG.warn("The log in {} has lost entries or votes, which only the other voters can make good", folder);
+            LOG.warn(
+                    "The log in {} is damaged, and may have lost entries or votes. Other voters make that good;"
+                            + " if there are none, see shunt vouch",
+                    folder);
             markNotIntact();
         }
         if (voteLost && Files.exists(persistedVote())) {
@@ -141,7 +150,7 @@ public final class LogDisk {
         committed.clearIfBeyond(last.index());
         flushes.restartAfter(last.index());
         long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
-        return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
+        return new Contents(term, last, voters, snapshot, Files.exists(intact()));
     }
 
     /** Gives the applier what a repair would keep, committed or not, until it has had enough. Changes nothing. */
@@ -158,16 +167,26 @@ public final class LogDisk {
         LogPosition base = snapshot.map(SnapshotFile::last).orElse(LogPosition.EMPTY);
         for (LogSegment segment : logThatContinues(base, LogSegment.readAll(segments))) {
             for (LogEntryProto entry : segment.readEntries()) {
-                if (entry.getIndex() > base.index() && entry.hasStateMachineLogEntry()) {
-                    var _ = applier.apply(
-                            entry.getTerm(),
-                            entry.getStateMachineLogEntry().getLogData().toByteArray());
+                byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+                if (entry.getIndex() > base.index() && entry.hasStateMachineLogEntry() && !DigestMark.is(bytes)) {
+                    var _ = applier.apply(entry.getTerm(), bytes);
                     if (enough.getAsBoolean()) {
                         return;
                     }
                 }
             }
         }
+    }
+
+    /** Only its commit mark can tell such a voter that its log has lost its end. */
+    private static boolean namesASoleVoter(LogEntryProto voters) {
+        return voters.getConfigurationEntry().getPeersCount() == 1
+                || voters.getConfigurationEntry().getOldPeersCount() == 1;
+    }
+
+    /** Earlier releases left the file {@code intact} empty, and did not always keep a mark. */
+    private boolean promisesAMark() throws IOException {
+        return Files.exists(intact()) && Files.size(intact()) > 0;
     }
 
     private static Optional<LogEntryProto> lastVoters(Optional<SnapshotFile> snapshot, List<LogSegment> log) {
@@ -227,7 +246,8 @@ public final class LogDisk {
 
     public void markIntact() throws IOException {
         if (!Files.exists(intact())) {
-            Durable.write(intact(), new byte[0]);
+            committed.create();
+            Durable.write(intact(), new byte[] {1});
         }
     }
 
