@@ -107,7 +107,7 @@ def upgrade(stage):
     running = analysts.begin(analysts.draft("green", "ranked_a"), "--cpu-share", "4%")
     with subprocess.Popen([fleet.launcher, *analysts.arguments(running), "--url", fleet.url()],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
-        fleet.when(lambda status: analysts.find(status, running, "filling"), 30)
+        fleet.when(lambda status: analysts.find(status, running, "filling") or analysts.find(status, running, "queued"), 30)
         command.kill()
     must(stage, ["P55"], held["code"] == 0 and "id" in running, "the old release has not begun the two migrations")
 
@@ -120,9 +120,10 @@ def upgrade(stage):
         fleet.restart(*fleet.members)
         must(stage, ["P55"], fleet.when(lambda status: status.get("healthy") and not status["set_aside"], 180),
              f"the views are not built after 180 s: {fleet.vitals}")
-    analysts.conclude(running, "wait", str(running["id"]))
+    waiting = background(analysts.conclude, running, "wait", str(running["id"]))  # It may be queued behind the hold.
     must(stage, ["P55"], fleet.when(lambda status: analysts.find(status, held, "held"), 120), f"the hold is not ready again: {fleet.vitals}")
     analysts.promote(held)
+    stage.finish(waiting)
     analysts.keep_changing(TEAMS)
     stage.aim()
     stage.crash("kill all, after the upgrade", *fleet.members, down=0, safety=["P55"])

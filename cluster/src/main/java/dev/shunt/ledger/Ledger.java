@@ -231,12 +231,16 @@ public final class Ledger implements LogApplier {
         return loadInTheWayOf(entry.claim(), entry.request());
     }
 
-    /** Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. */
+    /**
+     * Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. During an
+     * import it waits for that too, which consists of loads.
+     */
     public boolean hasMigrationWaitingForLoads() {
         Journal journal = state.journal();
-        return journal.queue().entries().stream()
-                .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
-                        && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
+        return hasReached(Import.Stage.OVER)
+                && journal.queue().entries().stream()
+                        .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
+                                && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
     }
 
     public synchronized boolean canAdvanceLoad() {

@@ -243,6 +243,17 @@ class LedgerTest {
     }
 
     @Test
+    void aQueuedRebuildHoldsLargeLoadsBackUnlessTheyAreOfAnImportThatItWaitsFor() {
+        beginRebuild();
+        apply(TERM, new Step.Requeue(2, "it begins again", 0));
+        assertThat(ledger.hasMigrationWaitingForLoads()).isTrue();
+
+        ledger.expectImport();
+
+        assertThat(ledger.hasMigrationWaitingForLoads()).isFalse();
+    }
+
+    @Test
     void theWayBackFromARebuildWaitsForItsOwnFillsAndKeepsThePriorVersion() throws IOException {
         beginRebuild();
         Journal before = ledger.state().journal();
