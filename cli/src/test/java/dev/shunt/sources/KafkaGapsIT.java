@@ -2,7 +2,6 @@ package dev.shunt.sources;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceSpec.Format;
@@ -16,13 +15,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source does about records that it cannot get, as they are compacted, expired or held up. */
 class KafkaGapsIT {
@@ -43,30 +40,20 @@ class KafkaGapsIT {
             CREATE TABLE expired (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE aged (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE young (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE scouted (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE enclosed (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE busy (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE spared (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE belated (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE bereft (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE thinned (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE resent (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE recreated (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE inherited (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE outlived (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE doubted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE cramped (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE littered (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE tainted (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE strict_one (id INT PRIMARY KEY, v INT, body TEXT);
-            CREATE TABLE suspected (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE blocked (id INT PRIMARY KEY);
             CREATE TABLE marked (id INT PRIMARY KEY);
             CREATE TABLE reborn (id INT PRIMARY KEY, v INT, body TEXT);
             CREATE TABLE kept (id INT PRIMARY KEY);
             CREATE TABLE returning_later (id INT PRIMARY KEY);
             CREATE TABLE held (id INT PRIMARY KEY);
-            CREATE TABLE torn (id INT PRIMARY KEY);
             """;
     private static KafkaBroker broker;
     private static SourceRig rig;
@@ -132,8 +119,7 @@ class KafkaGapsIT {
         compact("lengthened", "1");
 
         edit("lengthened (id INT PRIMARY KEY, v INT", ", body TEXT DEFAULT 'none'");
-        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'lengthened%'", "1");
-        rig.awaitRows("TABLE lengthened", "1 2 none");
+        assertThat(firstRowOnceStopped("lengthened")).isEqualTo("1 2 none");
     }
 
     @Test
@@ -146,8 +132,8 @@ class KafkaGapsIT {
         compact("renewed", "1");
 
         rig.admin.resetSource("source");
-        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'renewed%'", "1");
-        rig.awaitRows("TABLE renewed", "1 2 large");
+        change("renewed", 3, "1", "last");
+        assertThat(firstRowOnceAllIsRead("renewed")).isEqualTo("1 2 large");
     }
 
     @Test
@@ -167,11 +153,11 @@ class KafkaGapsIT {
         compact("outrun", "1");
 
         follow("outrun", Format.DEBEZIUM);
-        rig.awaitRows("SELECT count(*) FROM outrun", "3");
-        rig.awaitRows("SELECT * FROM outrun WHERE id = 1", "1 1 old");
-        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'outrun%'", "1");
-        change("outrun", 3, "2", LEFT_OUT);
-        rig.awaitRows("SELECT * FROM outrun WHERE id = 3", "3 2 last");
+        assertThat(firstRowOnceStopped("outrun")).isEqualTo("1 1 old");
+
+        change("outrun", 1, "3", "new");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT * FROM outrun ORDER BY id", "1 3 new", "2 1 other", "3 1 last");
     }
 
     @Test
@@ -188,9 +174,7 @@ class KafkaGapsIT {
         compact("halted", "1");
 
         follow("halted", Format.DEBEZIUM);
-        rig.awaitRows("SELECT id FROM halted WHERE id = 3", "3");
-        assertThat(rig.query("SELECT * FROM halted WHERE v = 3 AND body = 'old'"))
-                .isEmpty();
+        assertThat(firstRowOnceStopped("halted")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -217,7 +201,7 @@ class KafkaGapsIT {
         compact("young", "1");
 
         follow("young", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("young")).isEqualTo("1 1 old");
+        assertThat(firstRowOnceStopped("young")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -230,7 +214,7 @@ class KafkaGapsIT {
 
         edit("expiring (id INT PRIMARY KEY, v INT, body TEXT", ", w INT DEFAULT 0");
         follow("expiring", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("expiring")).isEqualTo("1 1 old 0");
+        assertThat(firstRowOnceStopped("expiring")).isEqualTo("1 1 old 0");
     }
 
     @Test
@@ -243,25 +227,7 @@ class KafkaGapsIT {
         follow("expired", Format.DEBEZIUM);
         rig.await("source", State.STOPPED, "no longer has the offsets");
         rig.admin.resetSource("source");
-        assertThat(firstRowOnceAllIsRead("expired")).isEqualTo("1 1 old");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A record that is compacted unread has compacted changes of other rows rejected, if they leave out a value",
-            withExceptions = AssertionError.class)
-    void aRowThatCompactionTookNothingFromKeepsItsLargeValue() throws Exception {
-        createWhole("suspected");
-        landFirstRowAndStop("suspected");
-        change("suspected", 2, "1", "replaced");
-        change("suspected", 2, "2", "other");
-        change("suspected", 1, "2", LEFT_OUT);
-        change("suspected", 3, "1", "last");
-        compact("suspected", "1", "2");
-
-        follow("suspected", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("suspected")).isEqualTo("1 2 old");
+        assertThat(firstRowOnceStopped("expired")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -281,13 +247,10 @@ class KafkaGapsIT {
         follow("recreated", Format.DEBEZIUM);
         rig.await("source", State.STOPPED, "created again");
         rig.admin.resetSource("source");
-        assertThat(firstRowOnceAllIsRead("recreated")).isEqualTo("1 1 old");
+        assertThat(firstRowOnceStopped("recreated")).isEqualTo("1 1 old");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Rows for which a source has no position supply large values, though they may have missed a change",
-            withExceptions = AssertionError.class)
     void norIsItIfTheRowWasWrittenBeforeTheSourceHadAPosition() throws Exception {
         broker.createTopic("inherited", 1);
         rig.query("INSERT INTO inherited VALUES (1, 1, 'old') RETURNING id");
@@ -297,32 +260,7 @@ class KafkaGapsIT {
         follow("inherited", Format.DEBEZIUM);
         rig.await("source", State.STOPPED, "already holds rows");
         rig.admin.resetSource("source");
-        assertThat(firstRowOnceAllIsRead("inherited")).isEqualTo("1 1 old");
-    }
-
-    @Test
-    void aChangeThatCompactionHasNotReachedKeepsItsLargeValue() throws Exception {
-        createWhole("spared");
-        landFirstRowAndStop("spared");
-        compactAnotherRowAndThenLeaveOutTheValue("spared");
-
-        follow("spared", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("spared")).isEqualTo("1 3 old");
-    }
-
-    @Test
-    void soItDoesInAFirstReadingAndAfterAReset() throws Exception {
-        createWhole("belated");
-        change("belated", 1, "1", "old");
-        compactAnotherRowAndThenLeaveOutTheValue("belated");
-
-        follow("belated", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("belated")).isEqualTo("1 3 old");
-        rig.forgetAll();
-        rig.query("DELETE FROM belated RETURNING id");
-        follow("belated", Format.DEBEZIUM);
-        rig.admin.resetSource("source");
-        assertThat(firstRowOnceAllIsRead("belated")).isEqualTo("1 3 old");
+        assertThat(firstRowOnceStopped("inherited")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -337,19 +275,13 @@ class KafkaGapsIT {
         rig.admin.resetSource("source");
         rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 1 other");
 
-        change("bereft", 1, "3", LEFT_OUT);
-        change("bereft", 2, "2", LEFT_OUT);
-        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 2 other");
-        rig.awaitRows(
-                "SELECT count(*) FROM rejects WHERE place LIKE 'bereft%' AND reason LIKE '%deleted unread%'", "1");
-
-        broker.deleteRecordsBefore("bereft", 3);
-        rig.admin.resetSource("source");
         change("bereft", 2, "3", LEFT_OUT);
-        rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 1 old", "2 3 other");
+        change("bereft", 1, "3", LEFT_OUT);
+        assertThat(firstRowOnceStopped("bereft")).isEqualTo("1 1 old");
 
         change("bereft", 1, "4", "new");
         change("bereft", 1, "5", LEFT_OUT);
+        rig.admin.resetSource("source");
         rig.awaitRows("SELECT * FROM bereft ORDER BY id", "1 5 new", "2 3 other");
     }
 
@@ -366,7 +298,7 @@ class KafkaGapsIT {
         rig.await("source", State.STOPPED, "no longer has the offsets");
         rig.admin.resetSource("source");
         changeManyRows("resent", "3", LEFT_OUT);
-        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE 'resent%'", "600");
+        assertThat(firstRowOnceStopped("resent")).isEqualTo("1 1 old");
 
         changeManyRows("resent", "4", "new");
         rig.admin.resetSource("source");
@@ -387,7 +319,7 @@ class KafkaGapsIT {
         rig.declare(Map.of("source", SourceRig.topic(broker, "thinned", Format.DEBEZIUM, Optional.empty())));
         rig.admin.resetSource("source");
         follow("thinned", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("thinned")).isEqualTo("1 1 old");
+        assertThat(firstRowOnceStopped("thinned")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -414,24 +346,7 @@ class KafkaGapsIT {
     }
 
     @Test
-    void soItDoesIfItsChangeWasRejectedBehindAHole() throws Exception {
-        broker.createTopic("doubted", 1, Map.of("cleanup.policy", "compact,delete"));
-        landFirstRowAndStop("doubted");
-        replaceLargeValueAndLeaveItOut("doubted");
-        broker.deleteRecordsBefore("doubted", 1);
-        broker.configure("doubted", Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
-        awaitOneRecordEach("doubted", "1");
-        follow("doubted", Format.DEBEZIUM);
-        assertThat(firstRowOnceAllIsRead("doubted")).isEqualTo("1 1 old");
-
-        rig.admin.resetSource("source");
-        change("doubted", 3, "2", "last");
-        rig.awaitRows("SELECT v FROM doubted WHERE id = 3", "2");
-        rig.awaitRows("SELECT * FROM doubted WHERE id = 1", "1 1 old");
-    }
-
-    @Test
-    void aResetMendsAnyNumberOfStaleRowsWhileTheirRejectedChangesAreLeft() throws Exception {
+    void aResetTakesNoValueFromAStaleRowWhoseWholeRecordHasExpired() throws Exception {
         broker.createTopic("cramped", 1);
         change("cramped", 601, "1", "old");
         changeManyRows("cramped", "1", "old");
@@ -443,39 +358,9 @@ class KafkaGapsIT {
         graph = graph.replace("cramped (id INT PRIMARY KEY, v INT", "cramped (id INT PRIMARY KEY, v BIGINT");
         rig.cluster.apply(graph);
         rig.admin.resetSource("source");
-        change("cramped", 601, "5000000000", LEFT_OUT);
-        rig.awaitRows("SELECT count(*) FROM cramped WHERE v = 5000000000 AND body = 'old'", "601");
-    }
-
-    @Test
-    void soItDoesThoughTheRejectedInsertOfAnotherRowHasExpired() throws Exception {
-        assertThat(firstRowOnceMendedBesideAnExpiredRejectOf(4, "littered")).isEqualTo("1 5000000000 old");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Once the rejected update of one row has expired, a reset mends no row that needs its old large value",
-            withExceptions = AssertionError.class)
-    void soItDoesThoughTheRejectedUpdateOfAnotherRowHasExpired() throws Exception {
-        assertThat(firstRowOnceMendedBesideAnExpiredRejectOf(2, "tainted")).isEqualTo("1 5000000000 old");
-    }
-
-    private static String firstRowOnceMendedBesideAnExpiredRejectOf(int id, String table) throws Exception {
-        broker.createTopic(table, 1);
-        change(table, 1, "1", "old");
-        change(table, 2, "1", "other");
-        change(table, id, "1.5", "unreadable");
-        change(table, 1, "5000000000", LEFT_OUT);
-        follow(table, Format.DEBEZIUM);
-        rig.awaitRows("SELECT count(*) FROM rejects WHERE place LIKE '%s%%'".formatted(table), "2");
-        broker.deleteRecordsBefore(table, 3);
-
-        graph = graph.replace(table + " (id INT PRIMARY KEY, v INT", table + " (id INT PRIMARY KEY, v BIGINT");
-        rig.cluster.apply(graph);
-        rig.admin.resetSource("source");
-        change(table, 3, "1", "last");
-        return firstRowOnceAllIsRead(table);
+        change("cramped", 3, "7", "last");
+        rig.awaitRows("SELECT id FROM cramped WHERE v <> 1", "3");
+        assertThat(firstRowOnceAllIsRead("cramped")).isEqualTo("1 1 old");
     }
 
     @Test
@@ -485,17 +370,16 @@ class KafkaGapsIT {
         change("strict_one", 1, "2", "new");
         change("strict_one", 1, "3", LEFT_OUT);
         change("strict_one", 3, "3", LEFT_OUT);
-        send("strict_one", "2", """
-                {"op":"u","before":{"id":1,"v":3},"after":{"id":2,"v":3,"body":"%s"}}""".formatted(LEFT_OUT));
+        change("strict_one", 2, "3", LEFT_OUT);
         broker.deleteRecordsBefore("strict_one", 2);
         rig.declare(Map.of("source", SourceRig.topic(broker, "strict_one", Format.DEBEZIUM, Optional.empty())));
         rig.await("source", State.STOPPED, "no longer has the offsets");
         rig.admin.resetSource("source");
-        rig.await("source", State.STOPPED, "it leaves a large value unchanged");
+        rig.await("source", State.STOPPED, "may leave a large value unchanged");
 
         change("strict_one", 1, "3", "another");
         rig.admin.resetSource("source");
-        rig.await("source", State.STOPPED, "offset 4: it leaves a large value unchanged");
+        rig.await("source", State.STOPPED, "offset 4 may leave a large value unchanged");
         rig.awaitRows("TABLE strict_one", "1 1 old");
 
         change("strict_one", 2, "3", "new");
@@ -503,60 +387,6 @@ class KafkaGapsIT {
         rig.admin.resetSource("source");
         change("strict_one", 2, "4", LEFT_OUT);
         rig.awaitRows("SELECT * FROM strict_one ORDER BY id", "1 3 another", "2 4 new");
-    }
-
-    @Test
-    void whatIsCompactedWhileItWaitsForItsTransactionIsNotMissed() throws Exception {
-        String change = """
-                {"op":"u","source":{"name":"yard","txId":7},"transaction":{},"after":{"id":1,"v":%d,"body":"%s"}}""";
-        long anHourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
-        createWhole("scouted");
-        broker.createTopic("yard.transaction", 1);
-        for (String value : List.of(change.formatted(1, "large"), change.formatted(2, LEFT_OUT))) {
-            producer.send(new ProducerRecord<>("scouted", 0, anHourAgo, "1", value))
-                    .get();
-        }
-        follow("scouted", Format.DEBEZIUM);
-        rig.await("source", State.STOPPED, "lacks its end");
-        compact("scouted", "1");
-
-        send("yard.transaction", null, "{\"status\":\"END\",\"id\":\"7:600\"}");
-        rig.awaitRows("TABLE scouted", "1 2 large");
-    }
-
-    @Test
-    void norIsItIfItWasWrittenInKafkasTransactions() throws Exception {
-        createWhole("enclosed");
-        broker.createTopic("dock.transaction", 1);
-        try (Producer<String, String> once = broker.producer(Map.of("transactional.id", "enclosing"))) {
-            once.initTransactions();
-            for (String body : List.of("large", "aborted", LEFT_OUT)) {
-                once.beginTransaction();
-                once.send(unfinishedChange("enclosed", "dock", body, "")).get();
-                if (body.equals("aborted")) {
-                    once.abortTransaction();
-                } else {
-                    once.commitTransaction();
-                }
-            }
-        }
-        compactWhileItWaits("enclosed", "dock");
-        rig.awaitRows("TABLE enclosed", "1 2 large");
-        assertThat(rig.query("SELECT * FROM rejects WHERE place LIKE 'enclosed%'"))
-                .isEmpty();
-    }
-
-    @Test
-    void norIsItIfMegabytesHaveComeSince() throws Exception {
-        createWhole("busy");
-        broker.createTopic("quay.transaction", 1);
-        producer.send(unfinishedChange("busy", "quay", "large", "")).get();
-        for (int i = 0; i < 30; i++) {
-            producer.send(unfinishedChange("busy", "quay", LEFT_OUT, "x".repeat(100_000)))
-                    .get();
-        }
-        compactWhileItWaits("busy", "quay");
-        rig.awaitRows("TABLE busy", "1 2 large");
     }
 
     @Test
@@ -629,29 +459,6 @@ class KafkaGapsIT {
         eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
     }
 
-    @Test
-    void aTransactionThatCompactionTookARecordFromWaitsForTheOneThatReplacedIt() throws Exception {
-        String change = """
-                {"op":"c","source":{"name":"mill","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
-        String boundary = "{\"status\":\"%s\",\"id\":\"%s\"}";
-        createWhole("torn");
-        broker.createTopic("mill.transaction", 1);
-        send("torn", "1", change.formatted(7, 1));
-        send("torn", "2", change.formatted(7, 2));
-        send("mill.transaction", null, boundary.formatted("END", "7:600"));
-        send("mill.transaction", null, boundary.formatted("BEGIN", "8:450"));
-        send("torn", "1", change.formatted(8, 1));
-        compact("torn", "1");
-        follow("torn", Format.DEBEZIUM);
-        rig.await("source", State.COPYING, "partitions");
-        // The first would land after a second.
-        Thread.sleep(Duration.ofSeconds(4));
-        assertThat(rig.query("TABLE torn")).isEmpty();
-
-        send("mill.transaction", null, boundary.formatted("END", "8:700"));
-        rig.awaitRows("SELECT * FROM torn ORDER BY id", "1", "2");
-    }
-
     /** A compacted topic that keeps every record until it is told to {@link #compact}. */
     private static void createWhole(String topic) throws Exception {
         broker.createTopic(topic, 1, Map.of("cleanup.policy", "compact"));
@@ -663,38 +470,11 @@ class KafkaGapsIT {
         awaitOneRecordEach(topic, keys);
     }
 
-    /** The broker has taken these settings in once it refuses a large record. */
-    private static void stopCompacting(String topic) throws Exception {
-        broker.configure(topic, Map.of("min.compaction.lag.ms", "86400000", "max.message.bytes", "2000"));
-        var large = new ProducerRecord<String, String>(topic, "0", null);
-        large.headers().add("padding", new byte[4000]);
-        try (Producer<String, String> probe = broker.producer(Map.of("enable.idempotence", false))) {
-            eventually(() -> assertThatThrownBy(() -> probe.send(large).get())
-                    .hasCauseInstanceOf(RecordTooLargeException.class));
-        }
-    }
-
     private static void awaitOneRecordEach(String topic, String... keys) {
         eventually(() -> {
             var _ = producer.send(new ProducerRecord<>(topic, "0", null));
             assertThat(broker.keys(topic)).containsOnlyOnce(keys);
         });
-    }
-
-    /** It is of a transaction whose end is long overdue. */
-    private static ProducerRecord<String, String> unfinishedChange(
-            String topic, String server, String body, String padding) {
-        long anHourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
-        return new ProducerRecord<>(
-                topic, 0, anHourAgo, "1", """
-                {"op":"u","source":{"name":"%s","txId":7},"transaction":{},"after":{"id":1,"v":%d,"body":"%s","x":"%s"}}""".formatted(server, body.equals(LEFT_OUT) ? 2 : 1, body, padding));
-    }
-
-    private static void compactWhileItWaits(String topic, String server) throws Exception {
-        follow(topic, Format.DEBEZIUM);
-        rig.await("source", State.STOPPED, "lacks its end");
-        compact(topic, "1");
-        send(server + ".transaction", null, "{\"status\":\"END\",\"id\":\"7:600\"}");
     }
 
     private static void landFirstRowAndStop(String topic) throws Exception {
@@ -705,17 +485,6 @@ class KafkaGapsIT {
         rig.declare(Map.of());
     }
 
-    private static void compactAnotherRowAndThenLeaveOutTheValue(String topic) throws Exception {
-        change(topic, 2, "1", "replaced");
-        change(topic, 2, "2", "other");
-        compact(topic, "2");
-        stopCompacting(topic);
-        for (String v : List.of("2", "3")) {
-            change(topic, 1, v, LEFT_OUT);
-        }
-        change(topic, 3, "1", "last");
-    }
-
     private static void replaceLargeValueAndLeaveItOut(String topic) throws Exception {
         change(topic, 1, "2", "new");
         change(topic, 1, "3", LEFT_OUT);
@@ -724,6 +493,12 @@ class KafkaGapsIT {
 
     private static String firstRowOnceAllIsRead(String table) {
         rig.awaitRows("SELECT id FROM %s WHERE id = 3".formatted(table), "3");
+        return String.join(
+                " ", rig.query("SELECT * FROM %s WHERE id = 1".formatted(table)).getFirst());
+    }
+
+    private static String firstRowOnceStopped(String table) {
+        rig.await("source", State.STOPPED, "may leave a large value unchanged");
         return String.join(
                 " ", rig.query("SELECT * FROM %s WHERE id = 1".formatted(table)).getFirst());
     }

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source makes of a real broker's records, on one node. */
 class KafkaSourceIT {
@@ -37,25 +35,17 @@ class KafkaSourceIT {
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             CREATE TABLE rounding (id INT PRIMARY KEY, rate NUMERIC(9, 1), fee NUMERIC(7, 1));
-            CREATE TABLE rekeyed (id INT PRIMARY KEY, origin INT, remark TEXT);
-            CREATE TABLE seated (seat INT PRIMARY KEY, id INT, fare NUMERIC(8, 2), tags TEXT[]);
-            CREATE TABLE anonymous (seat INT PRIMARY KEY);
-            CREATE TABLE keyless (seat INT PRIMARY KEY);
-            CREATE TABLE bare (seat INT PRIMARY KEY);
-            CREATE TABLE lacking (seat INT PRIMARY KEY);
+            CREATE TABLE seated (seat INT PRIMARY KEY, id INT);
+            CREATE TABLE orders (id INT PRIMARY KEY, customer INT);
+            CREATE TABLE misspelt (id INT PRIMARY KEY, amount INT);
             CREATE TABLE events (amount INT);
             CREATE TABLE paired (id INT PRIMARY KEY);
             CREATE TABLE spanning (id INT PRIMARY KEY);
             CREATE TABLE overlapping (id INT PRIMARY KEY);
-            CREATE TABLE relayed (id INT PRIMARY KEY);
             CREATE TABLE ledgers (id INT PRIMARY KEY, n INT);
             CREATE TABLE forgotten (id INT PRIMARY KEY);
             CREATE TABLE rationed (id INT PRIMARY KEY);
             CREATE TABLE hindered (id INT);
-            CREATE TABLE stalling (id INT PRIMARY KEY);
-            CREATE TABLE parts (id INT PRIMARY KEY);
-            CREATE TABLE early (id INT PRIMARY KEY);
-            CREATE TABLE late (id INT PRIMARY KEY);
             CREATE TABLE elected (id INT PRIMARY KEY);
             CREATE TABLE mixed (id INT);
             CREATE TABLE spreading (id INT PRIMARY KEY);
@@ -109,7 +99,7 @@ class KafkaSourceIT {
         }
         send("plain", "2", "{\"id\": 2, \"name\": \"new\"}");
         send("plain", "3", null);
-        send("plain", "1", "{\"id\": 5, \"name\": \"last\"}");
+        send("plain", "5", "{\"id\": 5, \"name\": \"last\"}");
         rig.awaitRows("SELECT * FROM plain ORDER BY id", "1 old", "2 new", "4 old", "5 last");
         assertThat(rig.status("source").changes()).isEqualTo(7);
     }
@@ -117,10 +107,10 @@ class KafkaSourceIT {
     @Test
     void debeziumsChangesLandAndWhatCannotBeReadGoesToRejects() throws Exception {
         broker.createTopic("captured", 1);
-        send("captured", "{\"id\":9}", "{\"op\":\"r\",\"after\":{\"id\":9}}");
+        send("captured", "{\"id\":9}", "{\"op\":\"r\",\"after\":{\"id\":9,\"name\":null,\"price\":null}}");
         send("captured", null, "{\"op\":\"t\"}");
         send("captured", "{\"id\":1}", "{\"op\":\"c\",\"after\":{\"id\":1,\"name\":\"large\",\"price\":\"1.50\"}}");
-        send("captured", "{\"id\":2}", "{\"op\":\"c\",\"after\":{\"id\":2}}");
+        send("captured", "{\"id\":2}", "{\"op\":\"c\",\"after\":{\"id\":2,\"name\":null,\"price\":null}}");
         send("captured", "{\"id\":3}", "garbage\0");
         send("captured", "{\"id\":2}", "{\"op\":\"d\",\"before\":{\"id\":2}}");
         follow("captured", Format.DEBEZIUM, Optional.of("rejects"));
@@ -133,99 +123,39 @@ class KafkaSourceIT {
     }
 
     @Test
-    void anUpdateThatChangesTheKeyMovesItsRowAndNoOther() throws Exception {
-        broker.createTopic("rekeyed", 1);
-        for (String change : """
-                7 {"op":"c","after":{"id":0,"origin":7,"remark":"zero"}}
-                8 {"op":"c","after":{"id":1,"origin":8,"remark":"large"}}
-                9 {"op":"c","after":{"id":3,"origin":9,"remark":"three"}}
-                8 {"op":"u","before":{"id":1,"origin":8},"after":{"id":2,"origin":8,"remark":"__debezium_unavailable_value"}}
-                8 {"op":"u","before":{"id":1,"origin":8},"after":{"id":2,"origin":8,"remark":"__debezium_unavailable_value"}}
-                6 {"op":"c","after":{"id":1,"origin":6,"remark":"new"}}
-                9 {"op":"u","before":{"id":0,"origin":9,"remark":"","serial":8},"after":{"id":3,"origin":9,"remark":"a","serial":8}}
-                9 {"op":"u","before":{"id":0,"origin":9,"remark":"a"},"after":{"id":3,"origin":9,"remark":"b"}}
-                9 {"op":"u","before":{"id":null,"origin":9},"after":{"id":3,"origin":9,"remark":"c"}}
-                """.lines().toList()) {
-            send("rekeyed", "{\"origin\":" + change.charAt(0) + "}", change.substring(2));
-        }
-        follow("rekeyed", Format.DEBEZIUM, Optional.empty());
-        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "0 zero", "1 new", "2 large", "3 c");
-
-        send("rekeyed", "{\"origin\":7}", """
-                {"op":"u","before":{"id":0,"origin":7,"remark":"zero"},"after":{"id":4,"origin":7,"remark":"four"}}""");
-        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
-
-        edit("remark TEXT", "remark TEXT, serial INT");
-        rig.await("source", State.STREAMING, "");
-        rig.awaitRows("SELECT id, remark FROM rekeyed ORDER BY id", "1 new", "2 large", "3 c", "4 four");
-    }
-
-    @Test
-    void aMoveSparesTheRowThatHasTakenItsOldKey() throws Exception {
+    void aTableWhoseKeyIsNotItsTopicsStopsTheSource() throws Exception {
         broker.createTopic("seated", 1);
-        seat("seated", 1, null, 10);
-        seat("seated", 2, null, 20);
-        seat("seated", 1, 10, 20);
-        seat("seated", 2, 20, 10);
-
-        seat("seated", 3, null, 30);
-        seat("seated", 4, null, 31);
-        seat("seated", 3, 30, 31);
-        seat("seated", 4, 31, 32);
-
-        // The order in which two partitions can be read.
-        seat("seated", 5, null, 40);
-        seat("seated", 6, null, 40);
-        seat("seated", 5, 40, 41);
-
-        assertThat(seatsOnceAllIsRead("seated")).containsExactly("10", "20", "31", "32", "40", "41");
-        rig.awaitRows("SELECT id FROM seated WHERE seat < 99 ORDER BY seat", "2", "1", "3", "4", "6", "5");
+        send("seated", "{\"id\":1}", "{\"op\":\"c\",\"after\":{\"id\":1,\"seat\":10}}");
+        follow("seated", Format.DEBEZIUM, Optional.of("rejects"));
+        rig.await("source", State.STOPPED, "the key of seated is (seat), but that of a record for it is {\"id\":1}");
+        assertThat(rig.query("TABLE seated")).isEmpty();
     }
 
     @Test
-    void norDoesItDeleteARowThatTheTableCannotTellFromItsOwn() throws Exception {
-        broker.createTopic("anonymous", 1);
-        seat("anonymous", 1, null, 10);
-        seat("anonymous", 2, null, 20);
-        seat("anonymous", 1, 10, 20);
-        seat("anonymous", 2, 20, 10);
-
-        assertThat(seatsOnceAllIsRead("anonymous")).containsExactly("10", "20");
+    void aTombstoneStopsTheSourceIfAnEarlierRunHasSeenOtherKeys() throws Exception {
+        broker.createTopic("orders", 1);
+        send("orders", "7", "{\"id\": 100, \"customer\": 7}");
+        send("orders", "9", "{\"id\": 7, \"customer\": 9}");
+        follow("orders", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT count(*) FROM orders", "2");
+        rig.declare(Map.of());
+        send("orders", "7", null);
+        follow("orders", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "a tombstone names no row of orders");
+        rig.awaitRows("SELECT count(*) FROM orders", "2");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An update of the key leaves the old row, unless the table has the columns of the record's key",
-            withExceptions = AssertionError.class)
-    void aRowMovesThoughItsOriginHasNoKey() throws Exception {
-        broker.createTopic("keyless", 1);
-        send("keyless", null, "{\"op\":\"c\",\"after\":{\"seat\":10}}");
-        send("keyless", null, "{\"op\":\"u\",\"before\":{\"seat\":10},\"after\":{\"seat\":11}}");
-
-        assertThat(seatsOnceAllIsRead("keyless")).containsExactly("11");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An update of the key leaves the old row, if the record's key names no column",
-            withExceptions = AssertionError.class)
-    void orABareOne() throws Exception {
-        assertThat(seatsAfterAMove("bare", "1")).containsExactly("11");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An update of the key leaves the old row, if the table lacks a column of the record's key",
-            withExceptions = AssertionError.class)
-    void orOneThatTheTableLacks() throws Exception {
-        assertThat(seatsAfterAMove("lacking", "{\"id\":1}")).containsExactly("11");
-    }
-
-    private List<String> seatsAfterAMove(String topic, String key) throws Exception {
-        broker.createTopic(topic, 1);
-        send(topic, key, "{\"op\":\"c\",\"after\":{\"id\":1,\"seat\":10}}");
-        send(topic, key, "{\"op\":\"u\",\"before\":{\"id\":1,\"seat\":10},\"after\":{\"id\":1,\"seat\":11}}");
-        return seatsOnceAllIsRead(topic);
+    void aColumnThatNoneOfTheFirstRecordsHasStopsTheSourceUntilOneDoes() throws Exception {
+        broker.createTopic("misspelt", 1);
+        send("misspelt", "1", "{\"id\": 1, \"amuont\": 7}");
+        follow("misspelt", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "has no amount for column amount");
+        assertThat(rig.query("TABLE misspelt")).isEmpty();
+        rig.declare(Map.of());
+        send("misspelt", "2", "{\"id\": 2, \"amount\": 7}");
+        follow("misspelt", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT count(*), sum(amount) FROM misspelt", "2 7");
     }
 
     @Test
@@ -254,7 +184,7 @@ class KafkaSourceIT {
 
         broker.deleteRecordsBefore("rounding", 1);
         edit("fee NUMERIC(7, 1)", "fee NUMERIC(8, 2)");
-        send("rounding", null, "{\"id\": 2, \"rate\": 2.3456}");
+        send("rounding", null, "{\"id\": 2, \"rate\": 2.3456, \"fee\": 2}");
         rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.23", "2.35");
 
         edit("rate NUMERIC(10, 2)", "rate NUMERIC(12, 4)");
@@ -397,10 +327,10 @@ class KafkaSourceIT {
     void aPlaceholderTakesNoValueFromARowWhoseLastChangeWasRejected() throws Exception {
         String change = "{\"op\":\"u\",\"after\":{\"id\":%d,\"views\":%s,\"note\":\"%s\"}}";
         broker.createTopic("noted", 1);
-        send("noted", null, change.formatted(1, "1", "first"));
-        send("noted", null, change.formatted(1, "1.5", "second"));
-        send("noted", null, change.formatted(1, "2", "__debezium_unavailable_value"));
-        send("noted", null, change.formatted(2, "1", "last"));
+        send("noted", "1", change.formatted(1, "1", "first"));
+        send("noted", "1", change.formatted(1, "1.5", "second"));
+        send("noted", "1", change.formatted(1, "2", "__debezium_unavailable_value"));
+        send("noted", "2", change.formatted(2, "1", "last"));
         follow("noted", Format.DEBEZIUM, Optional.of("rejects"));
         rig.awaitRows("SELECT * FROM noted ORDER BY id", "1 1 first", "2 1 last");
         assertThat(rig.query("DELETE FROM rejects WHERE place LIKE 'noted%' RETURNING place"))
@@ -477,17 +407,6 @@ class KafkaSourceIT {
             }
             assertThat(rig.status("source").changes()).isPositive().isEven();
         }
-    }
-
-    @Test
-    void aTransactionOfDebeziumsDatabaseLandsWholeOrNotAtAll() throws Exception {
-        String change = "{\"op\":\"c\",\"source\":{\"txId\":7},\"after\":{\"id\":%s}}";
-        broker.createTopic("relayed", 1);
-        send("relayed", null, change.formatted("1"));
-        send("relayed", null, change.formatted("1.5"));
-        follow("relayed", Format.DEBEZIUM, Optional.empty());
-        rig.await("source", State.STOPPED, "column id");
-        assertThat(rig.query("TABLE relayed")).isEmpty();
     }
 
     @Test
@@ -577,82 +496,6 @@ class KafkaSourceIT {
     }
 
     @Test
-    void aTransactionThatDebeziumHasBegunWaitsForItsEnd() throws Exception {
-        String change = """
-                {"op":"c","source":{"name":"shop","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
-        String boundary = "{\"status\":\"%s\",\"id\":\"%s\"}";
-        broker.createTopic("stalling", 1);
-        broker.createTopic("shop.transaction", 1);
-        send("shop.transaction", null, boundary.formatted("BEGIN", "7:400"));
-        send("stalling", null, change.formatted(7, 1));
-        send("shop.transaction", null, boundary.formatted("END", "7:600"));
-        send("shop.transaction", null, boundary.formatted("BEGIN", "8:450"));
-        send("stalling", null, change.formatted(8, 2));
-        follow("stalling", Format.DEBEZIUM, Optional.empty());
-        eventually(() -> assertThat(rig.query("TABLE stalling")).isNotEmpty());
-        assertThat(rig.query("TABLE stalling")).hasSize(1);
-
-        send("stalling", null, change.formatted(8, 3));
-        send("shop.transaction", null, boundary.formatted("END", "8:700"));
-        rig.awaitRows("SELECT id FROM stalling ORDER BY id", "1", "2", "3");
-    }
-
-    @Test
-    void aTransactionThatDebeziumHasEndedWaitsForAPartitionThatHasStalled() throws Exception {
-        String topic = "depot.public.parts";
-        String change = """
-                {"op":"c","source":{"name":"depot","txId":%1$d},"transaction":{"id":"%1$d:500"},"after":{"id":%2$d}}""";
-        String end = """
-                {"status":"END","id":"%d:600","data_collections":[{"data_collection":"public.parts","event_count":%d},
-                {"data_collection":"public.unfollowed","event_count":5}]}""";
-        broker.createTopic(topic, 2);
-        broker.createTopic("depot.transaction", 1);
-        send(topic, null, change.formatted(7, 1));
-        send("depot.transaction", null, end.formatted(7, 1));
-        producer.send(new ProducerRecord<>(topic, 0, null, change.formatted(8, 2)))
-                .get();
-        send("depot.transaction", null, end.formatted(8, 2));
-        rig.declare(Map.of(
-                "source",
-                new SourceSpec(
-                        Map.of("parts", topic),
-                        Optional.empty(),
-                        Optional.empty(),
-                        SourceRig.topic(broker, topic, Format.DEBEZIUM, Optional.empty())
-                                .kafka())));
-        eventually(() -> assertThat(rig.query("TABLE parts")).isNotEmpty());
-        assertThat(rig.query("TABLE parts")).hasSize(1);
-
-        producer.send(new ProducerRecord<>(topic, 1, null, change.formatted(8, 3)))
-                .get();
-        rig.awaitRows("SELECT id FROM parts ORDER BY id", "1", "2", "3");
-    }
-
-    @Test
-    void aTableThatIsAddedDoesNotWaitForChangesOfOthersThatHaveLanded() throws Exception {
-        String change = """
-                {"op":"c","source":{"name":"yard","txId":7},"transaction":{"id":"7:500"},"after":{"id":1}}""";
-        for (String topic : List.of("yard.public.early", "yard.public.late", "yard.transaction")) {
-            broker.createTopic(topic, 1);
-        }
-        send("yard.public.early", null, change);
-        send("yard.public.late", null, change);
-        send("yard.transaction", null, """
-                {"status":"END","id":"7:600","data_collections":[{"data_collection":"public.early","event_count":1},
-                {"data_collection":"public.late","event_count":1}]}""");
-        var kafka = SourceRig.topic(broker, "yard.public.early", Format.DEBEZIUM, Optional.empty())
-                .kafka();
-        Map<String, String> one = Map.of("early", "yard.public.early");
-        rig.declare(Map.of("source", new SourceSpec(one, Optional.empty(), Optional.empty(), kafka)));
-        rig.awaitRows("TABLE early", "1");
-
-        Map<String, String> both = Map.of("early", "yard.public.early", "late", "yard.public.late");
-        rig.declare(Map.of("source", new SourceSpec(both, Optional.empty(), Optional.empty(), kafka)));
-
-        rig.awaitRows("TABLE late", "1");
-    }
-
-    @Test
     void brokenCredentialsAreNotQuoted() throws IOException {
         Path properties = Files.writeString(folder.resolve("client.properties"), """
                 security.protocol=SASL_PLAINTEXT
@@ -667,25 +510,6 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "refuses its settings");
         assertThat(rig.status("source").detail()).doesNotContain("sesame");
         assertThat(rig.cluster.folderOf(0).resolve("node.log")).content().doesNotContain("sesame");
-    }
-
-    /** A change of an origin whose key is {@code id}. It is an insertion if {@code from} is null. */
-    private static void seat(String topic, int id, Integer from, int to) throws Exception {
-        IntFunction<String> row = seat -> "{\"id\":%d,\"seat\":%d,\"fare\":1.5,\"tags\":[\"a\"]}".formatted(id, seat);
-        send(
-                topic,
-                "{\"id\":" + id + "}",
-                "{\"op\":\"%s\",\"before\":%s,\"after\":%s}"
-                        .formatted(from == null ? "c" : "u", from == null ? null : row.apply(from), row.apply(to)));
-    }
-
-    private static List<String> seatsOnceAllIsRead(String table) throws Exception {
-        seat(table, 99, null, 99);
-        follow(table, Format.DEBEZIUM, Optional.empty());
-        rig.awaitRows("SELECT seat FROM " + table + " WHERE seat = 99", "99");
-        return rig.query("SELECT seat FROM " + table + " WHERE seat < 99 ORDER BY seat").stream()
-                .map(List::getFirst)
-                .toList();
     }
 
     private static void edit(String before, String after) {

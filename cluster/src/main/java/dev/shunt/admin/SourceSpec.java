@@ -1,6 +1,5 @@
 package dev.shunt.admin;
 
-import dev.shunt.value.Since;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +94,6 @@ public record SourceSpec(
      *
      * @param connector Debezium's: its address in Kafka Connect, or a file with its configuration
      * @param follows in place of a connector. The tables then promise only what the topics' records say
-     * @param filtered whether some of Debezium's changes never reach the topics; a release that does not know it skips it
      */
     public record Kafka(
             String brokers,
@@ -105,11 +103,6 @@ public record SourceSpec(
             Optional<String> propertiesFile,
             Optional<Decimals> decimals,
             Optional<Timestamps> timestamps,
-            // Keeps a source going whose changes are dropped on their way; there is no gain to measure. Off, as a
-            // transaction
-            // then lands in parts if a partition stalls. Turn it on behind a Filter transformation. See
-            // journal/bug-kafka-transactions-in-parts.md.
-            @Since(3) Optional<Boolean> filtered,
             Optional<String> connector,
             Optional<Follows> follows) {
         /** It leaves out a user and a password. */
@@ -139,15 +132,7 @@ public record SourceSpec(
                 Optional<String> propertiesFile,
                 Optional<Decimals> decimals,
                 Optional<Timestamps> timestamps) {
-            this(
-                    brokers,
-                    format,
-                    propertiesFile,
-                    decimals,
-                    timestamps,
-                    Optional.empty(),
-                    Optional.empty(),
-                    Optional.of(Follows.TOPIC));
+            this(brokers, format, propertiesFile, decimals, timestamps, Optional.empty(), Optional.of(Follows.TOPIC));
         }
     }
 

@@ -27,7 +27,7 @@ final class AbsentFields {
     private final Target target;
     private final ColumnMatcher matcher;
     private final String origin;
-    private final boolean fromBeginning;
+    private boolean fromBeginning;
     /** By column, the earliest row that had it, and the latest that did not. */
     private final Sight[] firstWith;
 
@@ -80,7 +80,7 @@ final class AbsentFields {
 
     /** False while later records may yet excuse earlier ones. Nothing may be committed until then. */
     boolean isSettled() {
-        return firstDoubt().isEmpty();
+        return !fromBeginning || firstDoubt().isEmpty();
     }
 
     /** For when the topic has no more records, or before a commit. */
@@ -90,6 +90,14 @@ final class AbsentFields {
                     ? matcher.lacks(column, origin)
                     : unknownInOlderRows(column);
         });
+    }
+
+    /** As {@link #requireSettled}. The rows after these are no longer among the first. */
+    void endReading() {
+        if (fromBeginning && rows > 0) {
+            requireSettled();
+            fromBeginning = false;
+        }
     }
 
     private Match note(Match match, JsonNode schema, long millis) {

@@ -43,7 +43,8 @@ final class Consumers {
     private static <C> C connect(SourceSpec.Kafka spec, String source, Function<Properties, C> client) {
         var properties = new Properties();
         properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
-        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
+        // A source that follows an origin may keep one poll for each partition.
+        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, spec.followsOnlyTopics() ? 10_000 : 500);
         properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
         // While a fetch waits for some partitions, none is sent for the others of that broker.
         properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);

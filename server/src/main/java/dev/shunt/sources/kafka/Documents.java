@@ -19,7 +19,16 @@ import java.util.Arrays;
  */
 final class Documents {
     /** {@code schema} is a missing node if there is none. */
-    record Document(JsonNode schema, JsonNode payload) {}
+    record Document(JsonNode schema, JsonNode payload) {
+        Document part(String name) {
+            for (JsonNode field : schema.path("fields")) {
+                if (name.equals(field.path("field").textValue())) {
+                    return new Document(field, payload.path(name));
+                }
+            }
+            return new Document(MissingNode.getInstance(), payload.path(name));
+        }
+    }
 
     private static final ObjectReader WHOLE = JsonMapper.builder()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

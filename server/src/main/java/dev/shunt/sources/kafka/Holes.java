@@ -1,148 +1,104 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Halt;
-import dev.shunt.sources.sink.Unreadable;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * The offsets of compacted topics at which the consumer was given no record. Compaction removes a record in favour of a later
- * one, which may lie beyond the cut or the replay that is being read. That is not whole until the later one has been read too.
+ * The offsets from which compaction has taken records before they were read. It removes a record in favour of a later one, so
+ * nothing may be committed until all that the partition had by then has been read too.
  */
 final class Holes {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** From the first hole to the offset below which the later records lie. */
+    private record Stretch(long from, long to) {}
+
     private final BatchFetcher fetcher;
-    private final TopicAdmin admin;
-    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds;
-    /** By partition, the first that has not been looked into. */
-    private final Map<TopicPartition, Long> first = new HashMap<>();
-    /** By partition, the offset after the last. */
-    private final Map<TopicPartition, Long> end = new HashMap<>();
-    /** By partition, the offset below which the later records lie. */
-    private final Map<TopicPartition, Long> owed = new HashMap<>();
-    /** For those partitions, the broker in whose log the holes were found. Each compacts its own. */
-    private final Map<TopicPartition, Integer> leaders = new HashMap<>();
+    private final Consumer<?, ?> consumer;
+    private final Map<TopicPartition, Stretch> open = new HashMap<>();
 
-    private final Map<TopicPartition, KeySearch> searches = new HashMap<>();
-
-    private final Set<TopicPartition> lookedAt = new HashSet<>();
-    /** Those in which compaction has taken nothing from the rest of the last poll. */
-    private final Set<TopicPartition> whole = new HashSet<>();
-
-    private Map<TopicPartition, OffsetAndMetadata> polled = Map.of();
-
-    /** Compaction heeds no record beyond the {@code stableEnds}, where the first open transactions begin. */
-    Holes(BatchFetcher fetcher, TopicAdmin admin, Function<Set<TopicPartition>, Map<TopicPartition, Long>> stableEnds) {
+    Holes(BatchFetcher fetcher, Consumer<?, ?> consumer) {
         this.fetcher = fetcher;
-        this.admin = admin;
-        this.stableEnds = stableEnds;
+        this.consumer = consumer;
     }
 
-    /** Says where the records end that the consumer has just given, so that one look serves for all of those. */
-    void notePoll(Map<TopicPartition, OffsetAndMetadata> next) {
-        polled = next;
-        lookedAt.clear();
-        whole.clear();
-    }
-
-    void add(TopicPartition partition, long from, long to) {
-        searches.computeIfPresent(partition, (_, search) -> search.accountsFor(from, to) ? search : null);
-        if (!lookedAt.contains(partition)) {
-            first.merge(partition, from, Math::min);
-            end.merge(partition, to, Math::max);
+    /**
+     * Looks into what one poll has given for these offsets. A tombstone that has been removed is a loss, and an unread one is
+     * younger than the time at which the table was last up to date.
+     */
+    void look(
+            TopicPartition partition,
+            long from,
+            long to,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            TopicAdmin.Cleanup cleanup,
+            long currentAtMillis) {
+        if (!cleanup.compacts() || records.size() >= to - from) {
+            return;
         }
+        int whole = 0;
+        while (whole < records.size() && records.get(whole).offset() == from + whole) {
+            whole++;
+        }
+        long first = from + whole;
+        if (!isCompacted(partition, first, to)) {
+            return;
+        } else if (System.currentTimeMillis() - currentAtMillis
+                > cleanup.tombstoneLife().orElseThrow().toMillis()) {
+            throw Halt.stopped(("topic %s, partition %d lacks records after offset %d, and the source is further behind"
+                            + " than delete.retention.ms, so compaction may have removed deletions;"
+                            + " shunt reset-source reads the topic again")
+                    .formatted(partition.topic(), partition.partition(), first));
+        }
+        // Compaction heeds no record beyond this, where the first open transaction begins.
+        long end = consumer.endOffsets(List.of(partition), PATIENCE).get(partition);
+        open.merge(partition, new Stretch(first, end), (old, _) -> new Stretch(old.from, end));
     }
 
-    /** Makes this record, of the last poll, unreadable if it may have replaced one that was never read. */
-    void requireNoneReplacedBy(ConsumerRecord<byte[], byte[]> record) {
-        var partition = new TopicPartition(record.topic(), record.partition());
-        if (first.containsKey(partition) && polled.containsKey(partition)) {
-            end.merge(partition, polled.get(partition).offset(), Math::max);
-            lookedAt.add(partition);
-        }
-        look();
-        if (record.offset() < owed.getOrDefault(partition, 0L)
-                && !searchFor(partition, record.offset()).foundOneBefore(record.key(), record.offset())) {
-            throw new Unreadable(
-                    "it leaves a large value unchanged, but a change that was compacted unread may have set it");
-        }
+    /** Whether this record may have replaced one that was never read. */
+    boolean mayHideOneBefore(ConsumerRecord<?, ?> record) {
+        Stretch stretch = open.isEmpty() ? null : open.get(new TopicPartition(record.topic(), record.partition()));
+        return stretch != null && stretch.from < record.offset() && record.offset() < stretch.to;
     }
 
-    private KeySearch searchFor(TopicPartition partition, long offset) {
-        if (!searches.containsKey(partition) || !searches.get(partition).covers(offset)) {
-            try {
-                searches.put(partition, new KeySearch(fetcher, admin, partition, offset, owed.get(partition)));
-            } catch (OffsetOutOfRangeException _) {
-                throw Halt.retrying("Kafka deleted records of %s while it was searched".formatted(partition));
-            }
-            if (admin.leaderOf(partition) != leaders.get(partition)) {
-                throw Halt.retrying("%s has a new leader, which may have compacted less".formatted(partition));
-            }
-        }
-        return searches.get(partition);
-    }
-
-    /** Whether compaction has made this hole, or a later one of the last poll. */
-    boolean isCompactedFrom(TopicPartition partition, long from, long to) {
-        long polledTo = polled.containsKey(partition) ? polled.get(partition).offset() : to;
-        if (!whole.contains(partition)
-                && compacted(Map.of(partition, from), Map.of(partition, Math.max(to, polledTo)))
-                        .isEmpty()) {
-            whole.add(partition);
-        }
-        return !whole.contains(partition);
-    }
-
-    /** Looks into the new ones. */
-    void look() {
-        Set<TopicPartition> compacted = compacted(first, end);
-        if (!compacted.isEmpty()) {
-            owed.putAll(stableEnds.apply(compacted));
-            compacted.forEach(partition -> leaders.computeIfAbsent(partition, admin::leaderOf));
-        }
-        first.clear();
-        end.clear();
-    }
-
-    /** Also closes those that it can. {@code next} gives the first offset of a partition that has not been read. */
+    /** Closes those that it can. {@code next} gives the first offset of a partition that has not been taken. */
     void settle(ToLongFunction<TopicPartition> next) {
-        look();
-        owed.entrySet().removeIf(debt -> next.applyAsLong(debt.getKey()) >= debt.getValue());
-        leaders.keySet().retainAll(owed.keySet());
-        searches.keySet().retainAll(owed.keySet());
+        open.entrySet().removeIf(hole -> next.applyAsLong(hole.getKey()) >= hole.getValue().to);
     }
 
-    /** Whether, when they were last looked into, a record that had replaced one may have been unread. */
     boolean areOpen() {
-        return !owed.isEmpty();
+        return !open.isEmpty();
+    }
+
+    boolean areOpenIn(String topic) {
+        return open.keySet().stream().anyMatch(partition -> partition.topic().equals(topic));
     }
 
     /** Markers and aborted records leave holes too, and only the batches tell those apart. */
-    private Set<TopicPartition> compacted(Map<TopicPartition, Long> starts, Map<TopicPartition, Long> ends) {
-        var limits = new HashMap<>(ends);
-        var found = new HashSet<TopicPartition>();
-        var expected = new HashMap<>(starts);
+    private boolean isCompacted(TopicPartition partition, long from, long to) {
+        var limit = new HashMap<>(Map.of(partition, to));
+        long[] expected = {from};
         try {
-            fetcher.fetchAll(starts, limits, (partition, batch) -> {
-                long from = expected.put(partition, batch.nextOffset());
-                if (from < limits.get(partition) && lacksRecords(batch, from)) {
-                    found.add(partition);
+            fetcher.fetchAll(Map.of(partition, from), limit, (_, batch) -> {
+                if (expected[0] < to && lacksRecords(batch, expected[0])) {
                     // No more of it need be fetched.
-                    limits.put(partition, from);
+                    limit.put(partition, from);
                 }
+                expected[0] = batch.nextOffset();
             });
         } catch (OffsetOutOfRangeException _) {
-            found.addAll(starts.keySet());
+            return true;
         }
-        return found;
+        return limit.get(partition) < to;
     }
 
     private static boolean lacksRecords(RecordBatch batch, long expected) {

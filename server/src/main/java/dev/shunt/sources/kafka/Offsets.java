@@ -7,19 +7,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** How far a Kafka source has got. It is kept by {@link Target#id}, so a new table or topic is read from its beginning. */
-record Offsets(Map<Integer, Topic> tables) {
-    static final Offsets NONE = new Offsets(Map.of());
+/**
+ * How far a Kafka source has got. It is kept by {@link Target#id}, so a new table or topic is read from its beginning.
+ *
+ * @param origin empty if the source has only followed its topics
+ */
+record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
+    static final Offsets NONE = new Offsets(Map.of(), Optional.empty());
+
+    Offsets {
+        origin = Objects.requireNonNullElse(origin, Optional.empty());
+    }
 
     /**
-     * @param id Kafka's own, which a topic that is deleted and created again does not keep
+     * @param id Kafka's own, which a topic that is deleted and created again does not keep. It is empty until the topic exists
      * @param next by partition, the first offset that is yet to be read
      * @param leaderEpochs by partition, that of the last batch that was read, by which Kafka can tell if a new leader lacks it
      * @param begunAtMillis when it was last read from its beginning
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
-     * @param lastSentMillis by partition, when the last record that was read had been sent, or else when reading it began
-     * @param staleFrom by partition, the offset from which another reading would find all the stale rows that the table holds. Empty if
-     *     that is not known
+     * @param hasOtherKeys see {@link RecordDecoder#hasOtherKeys}
+     * @param marks by partition, if the source follows Debezium's origin
      */
     record Topic(
             String name,
@@ -28,13 +35,13 @@ record Offsets(Map<Integer, Topic> tables) {
             Map<Integer, Integer> leaderEpochs,
             long begunAtMillis,
             @Since(2) Optional<Map<Integer, List<Long>>> landed,
-            @Since(3) Optional<Map<Integer, Long>> lastSentMillis,
-            @Since(3) Optional<Map<Integer, Long>> staleFrom) {
+            Optional<Boolean> hasOtherKeys,
+            Optional<Map<Integer, Repeats.Mark>> marks) {
         Topic {
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());
-            lastSentMillis = Objects.requireNonNullElse(lastSentMillis, Optional.empty());
-            staleFrom = Objects.requireNonNullElse(staleFrom, Optional.empty());
+            hasOtherKeys = Objects.requireNonNullElse(hasOtherKeys, Optional.empty());
+            marks = Objects.requireNonNullElse(marks, Optional.empty());
         }
 
         OffsetSet landedIn(int partition) {
@@ -54,6 +61,15 @@ record Offsets(Map<Integer, Topic> tables) {
                     Optional.empty());
         }
     }
+
+    /**
+     * Where the tables stand in the history of Debezium's origin.
+     *
+     * @param transactions how far the connector's topic of transactions has been read
+     * @param commits all that have landed since the last complete snapshot
+     * @param uncounted those of them that may have landed without some change, as their counts could not be met
+     */
+    record Origin(Topic transactions, LogPoints commits, LogPoints uncounted, Snapshots.Seen snapshots) {}
 
     /** Whichever table it was read into. */
     Optional<Topic> named(String topic) {

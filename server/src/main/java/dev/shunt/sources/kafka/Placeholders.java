@@ -20,6 +20,16 @@ final class Placeholders {
         return (value.isTextual() || value.isContainerNode()) && ALL.contains(value);
     }
 
+    /** Whether a field with this schema has none, and is null instead: an array of any other type than those below. */
+    static boolean isNullFor(JsonNode schema) {
+        JsonNode items = schema.path("items");
+        String name = items.path("name").asText();
+        return items.isObject()
+                && !(List.of("string", "bytes", "int32", "int64")
+                                .contains(items.path("type").asText())
+                        && (name.isEmpty() || name.endsWith(".Uuid") || name.endsWith(".Json")));
+    }
+
     /** For text, bytes, a map as such and as text, and arrays of text, of bytes, of UUIDs and of numbers. */
     private static List<JsonNode> forEachType() {
         JsonNodeFactory json = JsonNodeFactory.instance;

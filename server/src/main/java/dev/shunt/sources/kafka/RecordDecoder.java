@@ -2,178 +2,225 @@ package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.ColumnMatcher.Match;
+import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Optional;
 
-/** Reads one topic's records. Fields match columns by name; other fields are ignored, and other columns take defaults. */
+/** Reads one topic's records. Debezium's must have the table's key, and so must plain JSON's if a tombstone is to name a row. */
 final class RecordDecoder {
+    private static final Document TOMBSTONE = new Document(MissingNode.getInstance(), NullNode.getInstance());
+
     private final boolean debezium;
     private final Target target;
-    private final List<String> names;
     private final FieldDecoder fields;
+    private final AbsentFields absent;
     private final Documents keys = new Documents();
     private final Documents values = new Documents();
+    private Optional<Match> lastKey = Optional.empty();
+    private boolean hasOtherKeys;
 
-    RecordDecoder(SourceSpec.Kafka spec, Target target) {
+    /** {@code hasOtherKeys} is as for {@link #hasOtherKeys()}, of the records before these. */
+    RecordDecoder(SourceSpec.Kafka spec, Target target, AbsentFields absent, boolean hasOtherKeys) {
         this.target = target;
+        this.absent = absent;
+        this.hasOtherKeys = hasOtherKeys;
         debezium = spec.format() == SourceSpec.Format.DEBEZIUM;
-        names = target.columnNames();
         fields = new FieldDecoder(spec, target);
     }
 
-    /** Either may be null. A record with no value is a tombstone, and deletes the row that its key names. */
-    Effect decode(byte[] key, byte[] value) {
-        Document document = value == null ? null : values.parse(value);
-        if (document == null || document.payload().isNull()) {
-            return new Effect.Delete(keyOf(key));
+    /** Whether some record of plain JSON has had a key that was not its row's. */
+    boolean hasOtherKeys() {
+        return hasOtherKeys;
+    }
+
+    /** A tombstone's payload is null. */
+    Document parse(byte[] value) {
+        return value == null ? TOMBSTONE : values.parse(value);
+    }
+
+    /** The key may be null. A tombstone deletes the row that its key names. */
+    Effect decode(byte[] key, Document value) {
+        if (value.payload().isNull()) {
+            return new Effect.Delete(deletedBy(key, MissingNode.getInstance()));
         }
-        if (!debezium) {
-            // Debezium's transform that flattens its envelope can mark a deletion in this way.
-            return document.payload().path("__deleted").asBoolean()
-                    ? new Effect.Delete(keyIn(document))
-                    : upsert(document);
-        }
-        String operation = document.payload().path("op").asText();
-        if (operation.equals("u") && target.hasRowId()) {
-            throw new Unreadable("it updates a row, but " + target.name() + " has no key to find it by");
-        }
-        return switch (operation) {
-            case "c", "r" -> upsert(part(document, "after"));
-            case "u" -> update(part(document, "before"), part(document, "after"), key);
-            case "d" ->
-                new Effect.Delete(
-                        document.payload().hasNonNull("before") ? keyIn(part(document, "before")) : keyOf(key));
-            case "t" -> new Effect.Truncate();
-            default -> throw new Unreadable("it is not a change from Debezium, as its op is \"" + operation + '"');
-        };
+        return debezium ? change(key, value) : plain(key, value);
     }
 
     /** The row that an unreadable record was for, with only its key filled in. */
     Object[] keyOfRejected(byte[] key, byte[] value) {
         try {
-            if (value != null) {
-                Document document = values.parse(value);
-                Object[] row = keyIn(debezium ? part(document, "after") : document);
-                if (target.keyColumns().stream().allMatch(column -> row[column] != null)) {
-                    return row;
-                }
+            Document document = parse(value);
+            Object[] row = keyIn(debezium ? document.part("after") : document);
+            if (target.keyColumns().stream().allMatch(column -> row[column] != null)) {
+                return row;
             }
         } catch (Unreadable _) {
             // The record's own key may still tell.
         }
-        return keyOf(key);
+        return keyOf(key, MissingNode.getInstance()).orElseThrow(() -> new Unreadable("its key is not the table's"));
     }
 
-    /** Debezium sends a deletion and an insertion if its own key changes, but the table's may be another. */
-    private Effect update(Document before, Document after, byte[] key) {
-        Effect.Upsert upsert = upsert(after);
-        if (key == null
-                || !target.keyNames().stream().allMatch(before.payload()::hasNonNull)
-                || target.keyNames().stream().allMatch(name -> isKept(name, before, after))) {
-            return upsert;
+    private Effect plain(byte[] key, Document value) {
+        // Debezium's transform that flattens its envelope can mark a deletion in this way.
+        if (value.payload().path("__deleted").asBoolean()) {
+            return new Effect.Delete(keyIn(value));
         }
-        try {
-            if (!identifiesRow(keys.parse(key).payload(), before, after)) {
-                return upsert;
+        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), false);
+        hasOtherKeys = hasOtherKeys || (key != null && !target.hasRowId() && !names(key, upsert.row(), value.schema()));
+        return upsert;
+    }
+
+    private Effect change(byte[] key, Document value) {
+        String operation = value.payload().path("op").asText();
+        Document after = value.part("after");
+        if (operation.equals("u") && target.hasRowId()) {
+            throw new Unreadable("it updates a row, but " + target.name() + " has no key to find it by");
+        }
+        return switch (operation) {
+            case "c", "r", "u" -> {
+                long millis = value.payload().path("source").path("ts_ms").asLong();
+                Match match = absent.inWholeRow(rowIn(after), after.schema(), millis);
+                Effect.Upsert upsert = upsert(after, match, operation.equals("u") && !hasOldArrays(value));
+                if (!target.hasRowId() && !names(key, upsert.row(), after.schema())) {
+                    throw anotherKey(key);
+                }
+                yield upsert;
             }
-            Effect.Upsert old = upsert(before);
-            List<Integer> unknown = IntStream.range(0, names.size())
-                    .filter(column -> old.unchanged().contains(column)
-                            || !before.payload().has(names.get(column)))
-                    .boxed()
-                    .toList();
-            return Arrays.equals(
-                            target.delete(old.row()).key(),
-                            target.delete(upsert.row()).key())
-                    ? upsert
-                    : new Effect.Move(old.row(), unknown, upsert);
-        } catch (Unreadable _) {
-            // The record's key names no columns, or the table has no such row.
-            return upsert;
-        }
+            // Its old row may have zeros for all columns but those of the origin's replica identity.
+            case "d" -> new Effect.Delete(deletedBy(key, after.schema()));
+            case "t" -> new Effect.Truncate();
+            default -> throw new Unreadable("it is not a change from Debezium, as its op is \"" + operation + '"');
+        };
     }
 
-    /** Only by the columns of the origin's key can the row that moves be told from one that has taken its place. */
-    private boolean identifiesRow(JsonNode key, Document before, Document after) {
-        return key.isObject()
-                && !key.isEmpty()
-                && key.properties().stream()
-                        .map(Map.Entry::getKey)
-                        .allMatch(name -> names.contains(name) && isKept(name, before, after));
+    /** With the whole old row, Debezium fills in the values that an update has left alone. */
+    private static boolean hasOldArrays(Document change) {
+        return change.payload().hasNonNull("before");
     }
 
-    private static boolean isKept(String name, Document before, Document after) {
-        JsonNode value = before.payload().get(name);
-        return value != null
-                && !Placeholders.isOne(value)
-                && value.equals(after.payload().get(name));
-    }
-
-    private Effect.Upsert upsert(Document record) {
-        if (!record.payload().isObject()) {
+    private static JsonNode rowIn(Document row) {
+        if (!row.payload().isObject()) {
             throw new Unreadable("its row is not a JSON object");
         }
+        return row.payload();
+    }
+
+    private Effect.Upsert upsert(Document record, Match match, boolean mayLackArrays) {
         Object[] row = target.newRow();
+        if (debezium) {
+            match.lacking().forEach(column -> row[column] = null);
+        }
         var unchanged = new ArrayList<Integer>();
+        var nullOrUnchanged = new ArrayList<Integer>();
         for (int column = 0; column < row.length; column++) {
-            JsonNode value = record.payload().get(names.get(column));
-            if (value != null && Placeholders.isOne(value)) {
-                unchanged.add(column);
-            } else if (value != null) {
-                row[column] = fields.decode(column, value, schemaOf(record.schema(), names.get(column)));
+            if (match.field(column) == null) {
+                continue;
             }
-        }
-        return new Effect.Upsert(row, unchanged);
-    }
-
-    /** A key is an object of the key's columns. If there is only one, it may also be its value, as JSON or bare text. */
-    private Object[] keyOf(byte[] key) {
-        if (key == null) {
-            throw new Unreadable("it deletes a row, but has no key");
-        }
-        String text = new String(key, StandardCharsets.UTF_8);
-        if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key)) {
-            throw new Unreadable("its key is not UTF-8");
-        }
-        if (text.startsWith("{") || target.keyColumns().size() > 1) {
-            return keyIn(keys.parse(key));
-        }
-        var row = new Object[names.size()];
-        int column = target.keyColumns().getFirst();
-        row[column] = text.startsWith("\"")
-                ? fields.decode(column, keys.parse(key).payload(), MissingNode.getInstance())
-                : fields.decodeText(column, text);
-        return row;
-    }
-
-    private Object[] keyIn(Document record) {
-        var row = new Object[names.size()];
-        boolean bare = record.payload().isValueNode() && target.keyColumns().size() == 1;
-        for (int column : target.keyColumns()) {
-            Document field = bare ? record : part(record, names.get(column));
+            Document field = record.part(match.field(column));
+            if (Placeholders.isOne(field.payload())) {
+                unchanged.add(column);
+                continue;
+            } else if (mayLackArrays && field.payload().isNull() && Placeholders.isNullFor(field.schema())) {
+                nullOrUnchanged.add(column);
+            }
             row[column] = fields.decode(column, field.payload(), field.schema());
         }
-        return row;
+        return new Effect.Upsert(row, unchanged, nullOrUnchanged);
     }
 
-    private static Document part(Document whole, String field) {
-        return new Document(schemaOf(whole.schema(), field), whole.payload().path(field));
+    private Object[] deletedBy(byte[] key, JsonNode rowSchema) {
+        if (target.hasRowId()) {
+            throw new Unreadable("it deletes a row, but " + target.name() + " has no key to find it by");
+        } else if (key == null && !debezium) {
+            throw new Unreadable("it deletes a row, but has no key");
+        } else if (hasOtherKeys) {
+            throw Halt.stopped(("a tombstone names no row of %s, as the keys of its topic's records are not (%s); give"
+                            + " the table the topic's key and run shunt reset-source, and use a view for another")
+                    .formatted(target.name(), String.join(", ", target.keyNames())));
+        }
+        return keyOf(key, rowSchema).orElseThrow(() -> anotherKey(key));
     }
 
-    private static JsonNode schemaOf(JsonNode struct, String name) {
-        for (JsonNode field : struct.path("fields")) {
-            if (name.equals(field.path("field").textValue())) {
-                return field;
+    private boolean names(byte[] key, Object[] row, JsonNode rowSchema) {
+        try {
+            return keyOf(key, rowSchema)
+                    .filter(named ->
+                            target.keyColumns().stream().allMatch(column -> Objects.equals(named[column], row[column])))
+                    .isPresent();
+        } catch (Unreadable _) {
+            return false;
+        }
+    }
+
+    private Halt anotherKey(byte[] key) {
+        String shown = key == null ? "none" : new String(key, StandardCharsets.UTF_8);
+        if (shown.startsWith("{\"schema\"") && shown.contains("\"payload\":")) {
+            shown = shown.substring(shown.lastIndexOf("\"payload\":") + "\"payload\":".length(), shown.length() - 1);
+        }
+        return Halt.stopped(
+                ("the key of %s is (%s), but that of a record for it is %s; the table needs its topic's key,"
+                                + " as JSON, and a view can give it another")
+                        .formatted(target.name(), String.join(", ", target.keyNames()), shown));
+    }
+
+    /**
+     * A key is an object of just the key's columns. If there is only one, it may also be its value, as JSON or bare text. Empty if
+     * it is neither. One that has no schema is read by the row's.
+     */
+    private Optional<Object[]> keyOf(byte[] key, JsonNode rowSchema) {
+        if (key == null) {
+            return Optional.empty();
+        }
+        var row = new Object[target.columns().size()];
+        int first = target.keyColumns().getFirst();
+        boolean isSingle = target.keyColumns().size() == 1;
+        if (isSingle && (key.length == 0 || (key[0] != '{' && key[0] != '"'))) {
+            String text = new String(key, StandardCharsets.UTF_8);
+            if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key)) {
+                throw new Unreadable("its key is not UTF-8");
+            }
+            row[first] = fields.decodeText(first, text);
+            return Optional.of(row);
+        }
+        Document document = keys.parse(key);
+        if (isSingle && document.payload().isValueNode()) {
+            row[first] = fields.decode(first, document.payload(), document.schema());
+            return Optional.of(row);
+        }
+        List<String> names = AbsentFields.fieldsOf(document.payload());
+        lastKey = lastKey.filter(last -> last.among().equals(names))
+                .or(() -> Optional.of(target.matcher().find(names)));
+        Match match = lastKey.orElseThrow();
+        if (names.size() != target.keyColumns().size()
+                || target.keyColumns().stream().anyMatch(column -> match.field(column) == null)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                keyIn(document.schema().isObject() ? document : new Document(rowSchema, document.payload()), match));
+    }
+
+    private Object[] keyIn(Document row) {
+        return keyIn(row, target.matcher().find(AbsentFields.fieldsOf(row.payload())));
+    }
+
+    private Object[] keyIn(Document record, Match match) {
+        var row = new Object[target.columns().size()];
+        for (int column : target.keyColumns()) {
+            if (match.field(column) != null) {
+                Document field = record.part(match.field(column));
+                row[column] = fields.decode(column, field.payload(), field.schema());
             }
         }
-        return MissingNode.getInstance();
+        return row;
     }
 }

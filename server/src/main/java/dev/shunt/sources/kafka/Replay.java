@@ -1,163 +1,79 @@
 package dev.shunt.sources.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunt.database.ScratchMap;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * What a table's old rows give to a topic that is read again. Compaction keeps only the last record of a key. If that leaves
- * out a large value, or is rejected, the old row is all that there is of it.
+ * Writes a topic that is read again over a table's old rows. If the record that set a large value is gone, the old row is all that
+ * there is of it, and serves if it was followed without a gap.
  */
-final class Replay {
-    private final Target target;
-    private final Offsets.Topic before;
-    private final Optional<Offsets.Topic> beforeReset;
-    private final List<String> added;
-    private final boolean compacted;
-    /** Whether each old row was deleted before the first record. */
-    private final boolean isEmptied;
-    /** Whether retention has removed records, so that the old rows are all there is of their values. */
-    private final boolean hasExpired;
+final class Replay implements AutoCloseable {
+    private static final byte[] MENDED = new byte[0];
 
-    private final Holes holes;
-    /** The partitions with a hole that the old rows had not got past before a reset. */
-    private final Set<Integer> withNewHoles = new HashSet<>();
-    /** Whether records may be gone that the old rows never had, as they have expired, or their topic was deleted. */
-    private boolean hasLostRecords;
-    /** Whether the records that made rows stale before a reset are all still there, so that those marks are not needed. */
-    private boolean findsStaleRowsAgain;
+    private final Sink sink;
+    private final Target target;
+    private final RowWriter writer;
+    private final Optional<Offsets.Topic> before;
+    private final List<String> added;
+    private final TopicAdmin.Cleanup cleanup;
+    /** By key, why a row could not be written. That stops the source at the end, unless a later record has the whole row. */
+    private Optional<ScratchMap> lacking = Optional.empty();
+    /** Whether records may be gone that the old rows never had. */
+    private boolean hasGap;
 
     /**
-     * @param before how far the old rows had got, which is nowhere after a reset
-     * @param beforeReset how far they had got before a reset, if that is known
+     * @param before how far the old rows had got in this very topic
      * @param added the columns that the old rows were never given, or only rounded
      */
     Replay(
+            Sink sink,
             Target target,
-            Offsets.Topic before,
-            Optional<Offsets.Topic> beforeReset,
+            RowWriter writer,
+            Optional<Offsets.Topic> before,
             List<String> added,
-            TopicAdmin.Cleanup cleanup,
-            boolean hasLostItsBeginning,
-            Holes holes) {
-        this.beforeReset = beforeReset;
-        this.holes = holes;
+            TopicAdmin.Cleanup cleanup) {
+        this.sink = sink;
         this.target = target;
+        this.writer = writer;
         this.before = before;
         this.added = added;
-        compacted = cleanup.compacts();
-        isEmptied = cleanup.keepsEveryKey();
-        hasExpired = hasLostItsBeginning && !isEmptied;
-        hasLostRecords =
-                beforeReset.filter(old -> !old.id().equals(before.id())).isPresent();
-        findsStaleRowsAgain =
-                !compacted && beforeReset.flatMap(Offsets.Topic::staleFrom).isPresent();
+        this.cleanup = cleanup;
+        hasGap = before.isEmpty();
     }
 
     void beginAt(int partition, long offset) {
-        hasLostRecords |= isBeyondOldRows(partition, offset);
-        findsStaleRowsAgain &= offset
-                <= beforeReset
-                        .flatMap(Offsets.Topic::staleFrom)
-                        .orElse(Map.of())
-                        .getOrDefault(partition, offset);
+        hasGap |= before.filter(old -> offset > old.next().getOrDefault(partition, 0L))
+                .isPresent();
     }
 
-    void noteHole(int partition, long end) {
-        if (isBeyondOldRows(partition, end)) {
-            withNewHoles.add(partition);
-        }
-    }
-
-    /** The row from which a record takes what it leaves out, which has the key of {@code row}. Empty if a later record must replace it. */
-    Optional<Object[]> rowBefore(ConsumerRecord<byte[], byte[]> record, Object[] row, Effect.Upsert upsert, Sink sink) {
-        Optional<String> lacking = upsert.unchanged().stream()
-                .map(target.columnNames()::get)
-                .filter(added::contains)
-                .findFirst();
-        if (compacted && hadLanded(record) && !sink.wasStale(target, row)) {
-            // If the old row has a later value, the record that brought it is yet to come, or one that leaves it out.
-            Optional<Object[]> old = sink.committedRow(target, row);
-            if (old.isPresent() ? lacking.isEmpty() : !sink.hasWritten(target, row)) {
-                return old;
+    void write(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect) {
+        switch (effect) {
+            case Effect.Upsert upsert when !upsert.unchanged().isEmpty() -> writePart(record, value, upsert);
+            case Effect.Upsert upsert -> writeWhole(record, value, effect, upsert.row());
+            case Effect.Delete delete -> writeWhole(record, value, effect, delete.key());
+            case Effect.Truncate _ -> {
+                close();
+                writer.write(record, value, effect);
             }
         }
-        if (lacking.isPresent() && !sink.hasWritten(target, row)) {
-            throw new Unreadable(
-                    "it leaves %s unchanged, but the topic no longer has its value".formatted(lacking.get()));
-        }
-        if (compacted && !hasExpired && !sink.hasWritten(target, row)) {
-            // The old row is still there if the topic's records also expire.
-            throw new Unreadable(
-                    "it leaves a large value unchanged, but compaction has removed the change that set it");
-        }
-        boolean isOld = !sink.hasWritten(target, row);
-        if (isOld && mayHaveMissedOne(row, sink)) {
-            Unreadable why = followsALoss(sink) ? Unreadable.afterLostRecords() : Unreadable.afterRejectedChange();
-            // The rows that the origin sends again come after this record, so a stop here would never end.
-            if (mayHaveMissedOne(upsert.row(), sink)
-                    && sink.deferStop(target, upsert.row(), TopicProgress.placeOf(record), why)) {
-                return Optional.empty();
-            }
-            throw why;
-        }
-        Object[] current = sink.current(target, row);
-        if (!isOld || withNewHoles.contains(record.partition())) {
-            holes.requireNoneReplacedBy(record);
-        }
-        return Optional.of(current);
-    }
-
-    /** Whether the row that a record gives another key is to be found under that, as an old row of its first key is another's. */
-    boolean hasMoved(ConsumerRecord<?, ?> record, Object[] from, Sink sink) {
-        return hadLanded(record) && (compacted || !sink.hasWritten(target, from));
-    }
-
-    /** Later changes may not take a value from the old rows either, until the origin has sent those whole. */
-    void markOldRows(Sink sink) {
-        sink.markOldRowsStale(target, row -> mayHaveMissedOne(row, sink));
-        if (followsALoss(sink)) {
-            sink.noteLostRecords(target);
-        }
-    }
-
-    /** Whether {@link #markOldRows} sees to this row. Marks made sooner could fill up before the rows come again. */
-    boolean marksAtItsEnd(Supplier<Object[]> keyRow, Sink sink) {
-        try {
-            return mayHaveMissedOne(keyRow.get(), sink) && !sink.hasChangedMoreThan(target, keyRow.get(), 0);
-        } catch (Unreadable _) {
-            return false;
-        }
-    }
-
-    /** Whether some old rows may have missed a change that this reading does not bring. */
-    boolean doubtsOldRows(Sink sink) {
-        return !isEmptied
-                && !target.hasRowId()
-                && sink.record().wasReset()
-                && (followsALoss(sink) || (sink.hadStaleRows(target) && !findsStaleRowsAgain));
-    }
-
-    private boolean followsALoss(Sink sink) {
-        return hasLostRecords || sink.hadLostRecords(target);
-    }
-
-    private boolean mayHaveMissedOne(Object[] oldRow, Sink sink) {
-        return doubtsOldRows(sink) && (hasLostRecords || sink.wasStale(target, oldRow));
     }
 
     /** Leaves the row of a rejected record as it was, unless earlier records may have brought it further or deleted it. */
-    void keepRowOf(ConsumerRecord<?, ?> record, Supplier<Object[]> keyRow, Sink sink) {
+    void keepRowOf(ConsumerRecord<byte[], byte[]> record) {
         try {
-            Object[] key = keyRow.get();
-            if (!sink.hasChangedMoreThan(target, key, isEmptied ? 1 : 0)
+            Object[] key = writer.keyOfRejected(record);
+            if (!sink.hasChangedMoreThan(target, key, cleanup.keepsEveryKey() ? 1 : 0)
                     || (hadLanded(record) && !sink.wasStale(target, key))) {
                 sink.keep(target, () -> key, _ -> true);
             }
@@ -166,13 +82,75 @@ final class Replay {
         }
     }
 
-    private boolean isBeyondOldRows(int partition, long offset) {
-        return beforeReset
-                .filter(old -> offset > old.next().getOrDefault(partition, 0L))
+    /** Later changes may take no value from an old row that may have missed one, until the origin has sent it whole. */
+    void finish() {
+        lacking.ifPresent(Replay::requireAllMended);
+        if (sink.record().wasReset() && !cleanup.keepsEveryKey() && !target.hasRowId()) {
+            sink.markOldRowsStale(target, row -> hasGap || sink.wasStale(target, row));
+            if (hasGap || sink.hadLostRecords(target)) {
+                sink.noteLostRecords(target);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        lacking.ifPresent(ScratchMap::close);
+        lacking = Optional.empty();
+    }
+
+    private void writeWhole(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect, Object[] key) {
+        writer.write(record, value, effect);
+        if (isLacking(key)) {
+            lacking.orElseThrow().put(target.delete(key).key(), MENDED);
+        }
+    }
+
+    private void writePart(ConsumerRecord<byte[], byte[]> record, Document value, Effect.Upsert upsert) {
+        Object[] key = upsert.row();
+        if (isLacking(key)) {
+            return;
+        }
+        boolean isWritten = sink.hasWritten(target, key);
+        boolean needsAdded =
+                upsert.unchanged().stream().map(target.columnNames()::get).anyMatch(added::contains);
+        if (hadLanded(record) && !needsAdded && !sink.wasStale(target, key) && (cleanup.compacts() || !isWritten)) {
+            // If the old row is gone or has a later value, the record that did that is yet to come.
+            sink.committedRow(target, key).ifPresent(old -> writer.write(record, upsert, old));
+            return;
+        }
+        if (!isWritten && !hasGap && !sink.hadLostRecords(target) && sink.wasStale(target, key)) {
+            throw Unreadable.afterRejectedChange();
+        }
+        try {
+            if (!isWritten && !RowWriter.changesKey(record) && (needsAdded || hasGap || sink.wasStale(target, key))) {
+                throw RowWriter.gap(record, "neither the topic nor the table is known to have that value");
+            }
+            writer.write(record, value, upsert);
+        } catch (Halt gap) {
+            lacking = lacking.or(() -> Optional.of(sink.scratchMap()));
+            lacking.orElseThrow().put(target.delete(key).key(), gap.getMessage().getBytes(UTF_8));
+        }
+    }
+
+    private boolean isLacking(Object[] key) {
+        return lacking.map(rows -> rows.get(target.delete(key).key()))
+                .filter(why -> why.length > 0)
                 .isPresent();
     }
 
+    private static void requireAllMended(ScratchMap rows) {
+        Map.Entry<byte[], byte[]> row = rows.ceiling(new byte[0]);
+        while (row != null && row.getValue().length == 0) {
+            row = rows.ceiling(Arrays.copyOf(row.getKey(), row.getKey().length + 1));
+        }
+        if (row != null) {
+            throw Halt.stopped(new String(row.getValue(), UTF_8));
+        }
+    }
+
     private boolean hadLanded(ConsumerRecord<?, ?> record) {
-        return before.landedIn(record.partition()).contains(record.offset());
+        return before.filter(old -> old.landedIn(record.partition()).contains(record.offset()))
+                .isPresent();
     }
 }

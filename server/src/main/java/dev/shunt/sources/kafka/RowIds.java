@@ -14,9 +14,8 @@ final class RowIds {
 
     private final long topic;
 
-    RowIds(Offsets.Topic topic) {
-        long hash = UUID.nameUUIDFromBytes((topic.name() + ' ' + topic.id()).getBytes(UTF_8))
-                .getLeastSignificantBits();
+    RowIds(String name, String id) {
+        long hash = UUID.nameUUIDFromBytes((name + ' ' + id).getBytes(UTF_8)).getLeastSignificantBits();
         this.topic = Long.MIN_VALUE | hash << PARTITION_BITS;
     }
 

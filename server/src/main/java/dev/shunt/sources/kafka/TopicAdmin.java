@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import dev.shunt.sources.sink.Halt;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,15 +40,18 @@ final class TopicAdmin implements AutoCloseable {
     /**
      * @param keepsEveryKey whether the newest record of each key stays for ever, so that the topic is a whole table
      * @param tombstoneLife how long a tombstone surely stays, if compaction removes them
+     * @param retention how long a record surely stays, unless it is compacted
      */
-    record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife) {
+    record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife, Duration retention) {
         boolean compacts() {
             return tombstoneLife.isPresent();
         }
-    }
 
-    /** A record's offset and time. */
-    record Sent(long offset, long millis) {}
+        /** Whether retention cannot yet have taken a record that was sent then. */
+        boolean keeps(long sentMillis) {
+            return System.currentTimeMillis() - sentMillis < retention.toMillis();
+        }
+    }
 
     private final Admin admin;
 
@@ -64,15 +68,6 @@ final class TopicAdmin implements AutoCloseable {
         return describe(topic).partitions().size();
     }
 
-    /** The broker's id, or -1 while there is none. */
-    int leaderOf(TopicPartition partition) {
-        return describe(partition.topic()).partitions().stream()
-                .filter(known -> known.partition() == partition.partition() && known.leader() != null)
-                .mapToInt(known -> known.leader().id())
-                .findFirst()
-                .orElse(-1);
-    }
-
     private TopicDescription describe(String topic) {
         return describeAll(Set.of(topic)).get(topic);
     }
@@ -80,6 +75,15 @@ final class TopicAdmin implements AutoCloseable {
     Map<String, TopicDescription> describeAll(Set<String> topics) {
         var options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
         return await(admin.describeTopics(topics, options).allTopicNames(), String.join(" or ", topics));
+    }
+
+    /** Leaves out those that Kafka does not have. */
+    Map<String, TopicDescription> describeExisting(Set<String> topics) {
+        var found = new HashMap<String, TopicDescription>();
+        admin.describeTopics(topics, new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS))
+                .topicNameValues()
+                .forEach((topic, answer) -> ifExists(answer).ifPresent(description -> found.put(topic, description)));
+        return found;
     }
 
     /** Those of these producers that have no markers on their way. The brokers name only those that the user may describe. */
@@ -115,9 +119,15 @@ final class TopicAdmin implements AutoCloseable {
             String policy = settings.get("cleanup.policy").value();
             Duration life = Duration.ofMillis(
                     Long.parseLong(settings.get("delete.retention.ms").value()));
-            return new Cleanup(policy.equals("compact"), Optional.of(life).filter(_ -> policy.contains("compact")));
+            long retention = Long.parseLong(settings.get("retention.ms").value());
+            return new Cleanup(
+                    policy.equals("compact"),
+                    Optional.of(life).filter(_ -> policy.contains("compact")),
+                    Long.parseLong(settings.get("retention.bytes").value()) >= 0
+                            ? Duration.ZERO
+                            : Duration.ofMillis(retention < 0 ? Long.MAX_VALUE : retention));
         } catch (AuthorizationException _) {
-            return new Cleanup(false, Optional.of(KAFKAS_TOMBSTONE_LIFE));
+            return new Cleanup(false, Optional.of(KAFKAS_TOMBSTONE_LIFE), Duration.ZERO);
         }
     }
 
@@ -128,16 +138,6 @@ final class TopicAdmin implements AutoCloseable {
 
     long beginningOf(TopicPartition partition) {
         return offsetsOf(List.of(partition), OffsetSpec.earliest()).get(partition);
-    }
-
-    /** The first record from that time on, for the partitions that have one. */
-    Map<TopicPartition, Sent> firstSince(Collection<TopicPartition> partitions, long millis) {
-        return list(partitions, OffsetSpec.forTimestamp(millis)).entrySet().stream()
-                .filter(first -> first.getValue().offset() >= 0)
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey,
-                        first -> new Sent(
-                                first.getValue().offset(), first.getValue().timestamp())));
     }
 
     private Map<TopicPartition, Long> offsetsOf(Collection<TopicPartition> partitions, OffsetSpec which) {
@@ -158,13 +158,17 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     private static <T> T await(KafkaFuture<T> answer, String topic) {
+        return ifExists(answer).orElseThrow(() -> Halt.retrying("Kafka has no topic " + topic));
+    }
+
+    private static <T> Optional<T> ifExists(KafkaFuture<T> answer) {
         try {
-            return answer.get();
+            return Optional.of(answer.get());
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
-                throw Halt.retrying("Kafka has no topic " + topic);
+                return Optional.empty();
             }
             throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure.getCause());
         }
@@ -173,10 +177,14 @@ final class TopicAdmin implements AutoCloseable {
     /** Offsets mean nothing in another topic of the same name. */
     void require(String topic, String id) {
         if (!idOf(topic).equals(id)) {
-            throw Halt.stopped(("topic %s was deleted and created again, so records may be lost;"
-                            + " shunt reset-source reads the new one from its beginning")
-                    .formatted(topic));
+            throw createdAgain(topic);
         }
+    }
+
+    static Halt createdAgain(String topic) {
+        return Halt.stopped(("topic %s was deleted and created again, so records may be lost;"
+                        + " shunt reset-source reads the new one from its beginning")
+                .formatted(topic));
     }
 
     @Override

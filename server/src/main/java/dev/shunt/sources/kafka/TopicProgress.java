@@ -1,17 +1,15 @@
 package dev.shunt.sources.kafka;
 
-import dev.shunt.sources.sink.Halt;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -22,44 +20,40 @@ final class TopicProgress {
     private final RecordDecoder decoder;
     private final TopicAdmin.Cleanup cleanup;
     private final Offsets.Topic start;
-    private final RowIds rowIds;
+    private final Sink sink;
+    private final AbsentFields absent;
+    private final RowWriter writer;
     private final Map<Integer, Long> next;
     private final Map<Integer, Integer> leaderEpochs;
-    /** See {@link Offsets.Topic#lastSentMillis}. */
-    private final Map<Integer, Long> lastSentMillis;
     /** See {@link Offsets.Topic#landed}. */
     private final Map<Integer, List<Long>> withGaps;
     /** For the partitions that are being read up to a cut. Meanwhile {@link #next} only says how far that has got. */
     private final Map<Integer, Aim> aims = new HashMap<>();
 
     private final Holes holes;
-    private final ScoutedRecords scouted;
-    private Optional<Replay> replay;
-    /** See {@link Offsets.Topic#staleFrom}. */
-    private Optional<Map<Integer, Long>> staleFrom;
+    private Optional<Replay> replay = Optional.empty();
 
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
 
     TopicProgress(
+            SourceSpec.Kafka spec,
+            Sink sink,
             Target target,
-            RecordDecoder decoder,
             TopicAdmin.Cleanup cleanup,
             Offsets.Topic start,
-            Optional<Replay> replay,
-            Holes holes,
-            ScoutedRecords scouted) {
-        this.scouted = scouted;
-        this.replay = replay;
+            Holes holes) {
+        this.sink = sink;
         this.holes = holes;
         this.target = target;
-        this.decoder = decoder;
         this.cleanup = cleanup;
         this.start = start;
-        rowIds = new RowIds(start);
-        staleFrom = start.staleFrom().map(TreeMap::new);
+        absent = new AbsentFields(
+                target, start.name(), start.next().values().stream().allMatch(offset -> offset == 0));
+        decoder = new RecordDecoder(spec, target, absent, start.hasOtherKeys().orElse(false));
+        var rowIds = new RowIds(start.name(), start.id());
+        writer = new RowWriter(sink, target, decoder, holes, () -> rowIds);
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
-        lastSentMillis = new TreeMap<>(start.lastSentMillis().orElse(Map.of()));
         withGaps = new TreeMap<>(start.landed().orElse(Map.of()));
     }
 
@@ -75,29 +69,35 @@ final class TopicProgress {
                 new TreeMap<>(leaderEpochs),
                 start.begunAtMillis(),
                 hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty(),
-                lastSentMillis.isEmpty() ? Optional.empty() : Optional.of(new TreeMap<>(lastSentMillis)),
-                staleFrom.map(TreeMap::new));
+                Optional.of(true).filter(_ -> decoder.hasOtherKeys()),
+                Optional.empty());
     }
 
-    /** A first reading is committed in parts, and its position does not tell whether those had holes. */
-    void recallHoles(ToLongFunction<TopicPartition> beginning, Sink sink) {
-        if (cleanup.compacts() && !wasReadToItsEnd(sink)) {
-            next.forEach((partition, offset) -> {
-                var place = new TopicPartition(start.name(), partition);
-                holes.add(place, beginning.applyAsLong(place), offset);
-            });
-        }
+    /** See {@link Replay#Replay}. */
+    void replayOver(Optional<Offsets.Topic> before, List<String> added) {
+        replay = Optional.of(new Replay(sink, target, writer, before, added, cleanup));
     }
 
-    void finishReplay(Sink sink) {
-        if (replay.isPresent() && replay.get().doubtsOldRows(sink)) {
-            replay.get().markOldRows(sink);
-            staleFrom = Optional.empty();
-        }
+    void finishReplay() {
+        requireAllColumns();
+        replay.ifPresent(Replay::finish);
+        endReplay();
+    }
+
+    void endReplay() {
+        replay.ifPresent(Replay::close);
         replay = Optional.empty();
     }
 
-    boolean wasReadToItsEnd(Sink sink) {
+    boolean hasAllColumns() {
+        return absent.isSettled();
+    }
+
+    void requireAllColumns() {
+        absent.endReading();
+    }
+
+    boolean wasReadToItsEnd() {
         return start.begunAtMillis() <= sink.currentAtMillis();
     }
 
@@ -107,7 +107,6 @@ final class TopicProgress {
 
     void beginAt(int partition, long offset) {
         replay.ifPresent(again -> again.beginAt(partition, offset));
-        lastSentMillis.put(partition, start.begunAtMillis());
         next.put(partition, offset);
     }
 
@@ -145,20 +144,35 @@ final class TopicProgress {
         aims.clear();
     }
 
-    void take(ConsumerRecord<byte[], byte[]> record, Sink sink) {
-        skipTo(record.partition(), record.offset(), record.leaderEpoch(), sink);
+    void lookForHoles(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long reached) {
+        long currentAtMillis = Math.max(start.begunAtMillis(), sink.currentAtMillis());
+        holes.look(partition, next.get(partition.partition()), reached, records, cleanup, currentAtMillis);
+    }
+
+    void take(ConsumerRecord<byte[], byte[]> record) {
+        skipTo(record.partition(), record.offset(), record.leaderEpoch());
         if (record.offset() >= endOf(record.partition())) {
             return;
         }
         Aim aim = aims.get(record.partition());
         if (aim != null && aim.landed.contains(record.offset())) {
             // It went ahead of an earlier record, which may have been of the same key.
-            sink.repeat(() -> apply(record, sink));
+            sink.repeat(() -> apply(record).ifPresent(_ -> sink.markStale(target, () -> writer.keyOfRejected(record))));
         } else if (aim == null || aim.wanted.contains(record.offset())) {
-            apply(record, sink).ifPresent(why -> reject(record, why, sink));
+            apply(record).ifPresent(why -> {
+                writer.reject(record, why);
+                replay.ifPresent(again -> again.keepRowOf(record));
+            });
         }
         next.put(record.partition(), record.offset() + 1);
-        lastSentMillis.put(record.partition(), record.timestamp());
+    }
+
+    /** Passes over offsets that have no record. They held the markers of Kafka's transactions, or aborted or compacted records. */
+    void skipTo(int partition, long reached, Optional<Integer> leaderEpoch) {
+        next.put(partition, Math.min(reached, endOf(partition)));
+        // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were
+        // lost.
+        leaderEpoch.ifPresent(epoch -> leaderEpochs.put(partition, epoch));
     }
 
     private long endOf(int partition) {
@@ -166,157 +180,21 @@ final class TopicProgress {
     }
 
     /** Gives the reason if it could not be. */
-    private Optional<Unreadable> apply(ConsumerRecord<byte[], byte[]> record, Sink sink) {
+    private Optional<Unreadable> apply(ConsumerRecord<byte[], byte[]> record) {
         try {
-            Effect effect = decoder.decode(record.key(), record.value());
-            if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
-                upsert.row()[upsert.row().length - 1] = rowIds.of(record.partition(), record.offset());
-            }
-            apply(record, effect, sink);
-            return Optional.empty();
-        } catch (Unreadable why) {
-            if (replay.filter(again -> again.marksAtItsEnd(() -> keyOfRejected(record), sink))
-                    .isEmpty()) {
-                markStale(record, sink);
-                replay.ifPresent(again -> again.keepRowOf(record, () -> keyOfRejected(record), sink));
-            }
-            return Optional.of(why);
-        }
-    }
-
-    private void markStale(ConsumerRecord<byte[], byte[]> record, Sink sink) {
-        if (cleanup.compacts()) {
-            // Another reading may find neither this record, nor the hole for which it was rejected.
-            staleFrom = Optional.empty();
-        } else if (!sink.hasStaleRows(target)) {
-            staleFrom = Optional.of(new TreeMap<>());
-        }
-        staleFrom
-                .filter(offsets -> record.offset() < offsets.getOrDefault(record.partition(), Long.MAX_VALUE))
-                .filter(_ -> holdsRowOf(record, sink))
-                .ifPresent(offsets -> offsets.put(record.partition(), record.offset()));
-        sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
-    }
-
-    /** If not, there is no stale value to take, so another reading need not find this record. */
-    private boolean holdsRowOf(ConsumerRecord<byte[], byte[]> rejected, Sink sink) {
-        try {
-            Object[] key = keyOfRejected(rejected);
-            return sink.hasWritten(target, key)
-                    || sink.committedRow(target, key).isPresent();
-        } catch (Unreadable _) {
-            // No row has a key that is unreadable.
-            return false;
-        }
-    }
-
-    private Object[] keyOfRejected(ConsumerRecord<byte[], byte[]> record) {
-        if (!target.hasRowId()) {
-            return decoder.keyOfRejected(record.key(), record.value());
-        }
-        Object[] row = target.newRow();
-        row[row.length - 1] = rowIds.of(record.partition(), record.offset());
-        return row;
-    }
-
-    private static void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why, Sink sink) {
-        byte[] shown = record.value() != null ? record.value() : record.key();
-        sink.reject(placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
-    }
-
-    static String placeOf(ConsumerRecord<?, ?> record) {
-        return "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset());
-    }
-
-    /**
-     * Passes over offsets that have no record. They held the markers of Kafka's transactions, aborted records, or records
-     * that compaction has removed. Only a removed tombstone is a loss, and an unread one is younger than the time at which
-     * the source was last up to date.
-     */
-    void skipTo(int partition, long reached, Optional<Integer> leaderEpoch, Sink sink) {
-        long offset = Math.min(reached, endOf(partition));
-        var place = new TopicPartition(start.name(), partition);
-        scouted.between(place, next.get(partition), offset).forEach(removed -> take(removed, sink));
-        long from = next.get(partition);
-        if (offset > from && cleanup.compacts() && !scouted.areBlank(place, from, offset)) {
-            long behindMillis = System.currentTimeMillis() - Math.max(start.begunAtMillis(), sink.currentAtMillis());
-            if (behindMillis > cleanup.tombstoneLife().get().toMillis() && holes.isCompactedFrom(place, from, offset)) {
-                throw Halt.stopped(("topic %s, partition %d has nothing at offsets %d to %d, and the source is further"
-                                + " behind than delete.retention.ms, so compaction may have removed deletions;"
-                                + " shunt reset-source reads the topic again")
-                        .formatted(start.name(), partition, from, offset - 1));
-            }
-            holes.add(place, from, offset);
-            replay.ifPresent(again -> again.noteHole(partition, offset));
-        }
-        next.put(partition, offset);
-        // With that of an earlier leader, whose log ended before here, Kafka's client would take it that records were
-        // lost.
-        leaderEpoch.ifPresent(epoch -> leaderEpochs.put(partition, epoch));
-    }
-
-    /** {@code keyRow} has the key of the row from which the values that the record leaves out are taken. */
-    private Optional<Object[]> rowBefore(
-            ConsumerRecord<byte[], byte[]> record, Object[] keyRow, Effect.Upsert upsert, Sink sink) {
-        if (replay.isPresent()) {
-            return replay.get().rowBefore(record, keyRow, upsert, sink);
-        }
-        Object[] row = sink.current(target, keyRow);
-        holes.requireNoneReplacedBy(record);
-        return Optional.of(row);
-    }
-
-    private void upsert(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] keyBefore, Sink sink) {
-        if (upsert.unchanged().isEmpty()) {
-            sink.add(target.upsert(upsert.row()));
-            return;
-        }
-        rowBefore(record, keyBefore, upsert, sink).ifPresent(old -> {
-            upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
-            sink.add(target.upsert(upsert.row()));
-        });
-    }
-
-    /** Compared as they are stored. */
-    private boolean isRowThatMoves(Object[] row, Effect.Move move) {
-        Object[] expected = move.from().clone();
-        move.unknown().forEach(column -> expected[column] = row[column]);
-        try {
-            return Arrays.equals(
-                    target.upsert(expected).row(), target.upsert(row).row());
-        } catch (Unreadable _) {
-            return false;
-        }
-    }
-
-    /**
-     * Another row may have the old key by now, as after a swap, or if its partition was read first. And a record that is sent
-     * or read again finds its row under the new key already.
-     */
-    private void move(ConsumerRecord<byte[], byte[]> record, Effect.Move move, Sink sink) {
-        if (sink.latestRow(target, move.from())
-                .filter(row -> isRowThatMoves(row, move))
-                .isEmpty()) {
-            upsert(record, move.to(), move.to().row(), sink);
-            return;
-        }
-        boolean takesFromOldKey = replay.filter(again -> again.hasMoved(record, move.from(), sink))
-                .isEmpty();
-        upsert(record, move.to(), takesFromOldKey ? move.from() : move.to().row(), sink);
-        sink.add(target.delete(move.from()));
-    }
-
-    private void apply(ConsumerRecord<byte[], byte[]> record, Effect effect, Sink sink) {
-        switch (effect) {
-            case Effect.Upsert upsert -> upsert(record, upsert, upsert.row(), sink);
-            case Effect.Move move -> move(record, move, sink);
-            case Effect.Delete delete -> sink.add(target.delete(delete.key()));
-            case Effect.Truncate _ -> {
+            Document value = decoder.parse(record.value());
+            Effect effect = writer.decode(record, value);
+            if (effect instanceof Effect.Truncate) {
                 if (next.size() > 1) {
                     throw new Unreadable("a truncation has no place in the order of the topic's other partitions");
                 }
-                sink.truncate(target);
+                absent.forgetRows();
             }
+            replay.ifPresentOrElse(
+                    again -> again.write(record, value, effect), () -> writer.write(record, value, effect));
+            return Optional.empty();
+        } catch (Unreadable why) {
+            return Optional.of(why);
         }
     }
 }

@@ -2,33 +2,24 @@ package dev.shunt.sources.kafka;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Notices the first records that may be part of a transaction. For Kafka's own it fetches their batches again: the brokers
+ * Notices the first records that are part of one of Kafka's transactions. It fetches their batches again: the brokers
  * could be asked about their producers instead, but forget those after a day.
  */
 final class TransactionWatch {
     private final BatchFetcher fetcher;
-    private final Optional<DatabaseTransactions> database;
     private final Map<TopicPartition, Long> seenUpTo = new HashMap<>();
     private boolean found;
 
-    TransactionWatch(BatchFetcher fetcher, Optional<DatabaseTransactions> database) {
+    TransactionWatch(BatchFetcher fetcher) {
         this.fetcher = fetcher;
-        this.database = database;
     }
 
     boolean findsOneIn(ConsumerRecords<byte[], byte[]> records) {
-        found |= database.isPresent()
-                && StreamSupport.stream(records.spliterator(), false)
-                        .anyMatch(record -> database.get()
-                                .transactionOf(record.topic(), record.value())
-                                .isPresent());
         if (!found) {
             fetcher.fetchAll(unseen(records), ends(records), (partition, batch) -> {
                 found |= batch.isTransactional();

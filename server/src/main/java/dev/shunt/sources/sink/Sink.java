@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Where one run of a source puts its rows. Each commit carries the position after them, and succeeds only if the commit
@@ -35,7 +36,6 @@ public final class Sink implements AutoCloseable {
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Optional<Rejects> rejects;
     private final LagClock clock;
-    private final DeferredStops deferred = new DeferredStops(this::scratchMap);
     private Register.Entry entry;
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
@@ -166,11 +166,6 @@ public final class Sink implements AutoCloseable {
         return record().staleRows().orElse(StaleRows.NONE).hasLossIn(target.id());
     }
 
-    /** As of the last commit. */
-    public boolean hadStaleRows(Target target) {
-        return record().staleRows().orElse(StaleRows.NONE).keys().containsKey(target.id());
-    }
-
     public boolean hasStaleRows(Target target) {
         return stale.keys().containsKey(target.id());
     }
@@ -184,18 +179,6 @@ public final class Sink implements AutoCloseable {
     public void reject(String place, String record, Unreadable why) {
         Rejects table = rejects.orElseThrow(() -> Halt.stopped(describe(place, why)));
         batch.addReject(table.row(name(), place, record, why.getMessage()));
-    }
-
-    /**
-     * Passes over a record that would stop the source. The next commit does that instead, unless the row has been written or
-     * deleted by then. False if there is a table of rejects, or the row has had a change since the last commit.
-     */
-    public boolean deferStop(Target target, Object[] keyRow, String place, Unreadable why) {
-        if (rejects.isPresent() || hasChangedMoreThan(target, keyRow, 0)) {
-            return false;
-        }
-        deferred.add(target.delete(keyRow), describe(place, why));
-        return true;
     }
 
     private static String describe(String place, Unreadable why) {
@@ -243,6 +226,21 @@ public final class Sink implements AutoCloseable {
         try (RowCursor found = target.scanKeyOf(committed(), keyRow)) {
             return Optional.ofNullable(found.next());
         }
+    }
+
+    /** The first of these rows whose key the table had at the last commit. It asks for all at once, and waits for no epoch. */
+    public Optional<Object[]> firstCommitted(Target target, List<Object[]> keyRows) {
+        if (keyRows.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean[] present = database.findKeys(
+                        target.table().store(),
+                        keyRows.stream().map(row -> target.delete(row).key()).toList())
+                .present();
+        return IntStream.range(0, present.length)
+                .filter(at -> present[at])
+                .mapToObj(keyRows::get)
+                .findFirst();
     }
 
     /** Whether, as of the last commit, the last change of the row with this one's key may have been rejected. */
@@ -331,7 +329,6 @@ public final class Sink implements AutoCloseable {
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
-        deferred.stopUnless(row -> batch.hasMoreLike(row, 0));
         write(
                 record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale),
                 batch);
@@ -381,7 +378,6 @@ public final class Sink implements AutoCloseable {
     @Override
     public void close() {
         batch.close();
-        deferred.clear();
         releaseSnapshot();
     }
 

@@ -14,6 +14,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.Type;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordDecoderTest {
@@ -106,7 +108,7 @@ class RecordDecoderTest {
                 "{\"schema\":{},\"payload\":{\"id\":7}}"
             })
     void aTombstoneDeletesByItsKey(String key) {
-        var delete = (Effect.Delete) decoder(Format.JSON, MONEY, null, null).decode(key.getBytes(UTF_8), null);
+        var delete = (Effect.Delete) decode(decoder(Format.JSON, MONEY, null, null), key, null);
         assertThat(delete.key()[0]).isEqualTo(7L);
     }
 
@@ -116,10 +118,8 @@ class RecordDecoderTest {
                 "",
                 "{",
                 "[]",
-                "null",
                 "{\"id\":1}",
                 "{\"op\":\"c\"}",
-                "{\"op\":\"d\"}",
                 "{\"op\":\"c\",\"after\":{\"id\":1}} {}",
                 "{\"op\":\"c\",\"after\":{\"id\":1.5}}",
                 "{\"op\":\"c\",\"after\":{\"v\":1e999999999}}",
@@ -137,8 +137,7 @@ class RecordDecoderTest {
     void aFlattenedRowMayBeMarkedAsDeleted() {
         RecordDecoder decoder = decoder(Format.JSON, MONEY, null, null);
         assertThat(value(decoder, "{\"id\":7,\"v\":1,\"__deleted\":\"false\"}")).isEqualTo("1.00");
-        assertThat(decoder.decode(null, "{\"id\":7,\"__deleted\":\"true\"}".getBytes(UTF_8)))
-                .isInstanceOf(Effect.Delete.class);
+        assertThat(decode(decoder, null, "{\"id\":7,\"__deleted\":\"true\"}")).isInstanceOf(Effect.Delete.class);
     }
 
     @ParameterizedTest
@@ -162,8 +161,7 @@ class RecordDecoderTest {
             JSONB      | {"__debezium_unavailable_value":"__debezium_unavailable_value"}
             """)
     void aPlaceholderOfAnyTypeKeepsTheValue(Type.Kind kind, String json) {
-        var upsert = (Effect.Upsert) decoder(Format.DEBEZIUM, Type.of(kind), null, null)
-                .decode(null, change(json).getBytes(UTF_8));
+        var upsert = (Effect.Upsert) decode(decoder(Format.DEBEZIUM, Type.of(kind), null, null), "1", change(json));
         assertThat(upsert.unchanged()).containsExactly(1);
     }
 
@@ -187,7 +185,8 @@ class RecordDecoderTest {
         assertThat(value(decoder, "{\"v\":1,\"id\":" + exact + "}")).isEqualTo("1");
         assertThatThrownBy(() -> value(decoder, "{\"v\":1,\"id\":" + inexact + "}"))
                 .isInstanceOf(Unreadable.class);
-        assertThatThrownBy(() -> decoder.decode(inexact.getBytes(UTF_8), null)).isInstanceOf(Unreadable.class);
+        assertThatThrownBy(() -> decode(decoder(Format.JSON, Type.of(kind), Type.INT, null, null), inexact, null))
+                .isInstanceOf(Unreadable.class);
     }
 
     @ParameterizedTest
@@ -216,9 +215,40 @@ class RecordDecoderTest {
             TIMESTAMP | 1704067200000 | 2024-01-01 00:00:00
             """)
     void aTombstonesKeyMayBeACount(Type.Kind kind, String key, String expected) {
-        var delete = (Effect.Delete) decoder(Format.JSON, Type.of(kind), Type.INT, null, Timestamps.MILLIS)
-                .decode(key.getBytes(UTF_8), null);
+        var delete = (Effect.Delete)
+                decode(decoder(Format.JSON, Type.of(kind), Type.INT, null, Timestamps.MILLIS), key, null);
         assertThat(ValueText.format(delete.key()[0])).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"{\"origin\":1}", "{\"tenant\":1,\"id\":1}", "2", "Struct{id=1}"})
+    void aChangeWithAnotherKeyStopsTheSource(String key) {
+        assertThatThrownBy(() -> decode(decoder(Format.DEBEZIUM, Type.INT, null, null), key, change("5")))
+                .isInstanceOf(Halt.class)
+                .hasMessageContaining("the key of t is (id)");
+    }
+
+    @Test
+    void aDeletionNeverTakesItsKeyFromItsOldRow() {
+        RecordDecoder decoder = decoder(Format.DEBEZIUM, Type.INT, null, null);
+        String deletion = "{\"op\":\"d\",\"before\":{\"id\":0,\"v\":2}}";
+
+        assertThat(((Effect.Delete) decode(decoder, "{\"ID\":7}", deletion)).key()[0])
+                .isEqualTo(7L);
+        assertThatThrownBy(() -> decode(decoder, "{\"v\":2}", deletion)).isInstanceOf(Halt.class);
+        assertThatThrownBy(() -> decode(decoder, null, deletion)).isInstanceOf(Halt.class);
+        assertThatThrownBy(() -> decode(decoder, null, "null")).isInstanceOf(Halt.class);
+    }
+
+    @Test
+    void aTombstoneDeletesNothingInATopicThatHasOtherKeys() {
+        RecordDecoder decoder = decoder(Format.JSON, Type.INT, null, null);
+        decode(decoder, "7", "{\"id\":7,\"v\":7}");
+        assertThat(decode(decoder, "7", null)).isInstanceOf(Effect.Delete.class);
+
+        decode(decoder, "9", "{\"id\":7,\"v\":9}");
+        assertThatThrownBy(() -> decode(decoder, "7", null)).isInstanceOf(Halt.class);
     }
 
     private static String change(String json) {
@@ -232,7 +262,12 @@ class RecordDecoderTest {
     }
 
     private static String value(RecordDecoder decoder, String record) {
-        return ValueText.format(((Effect.Upsert) decoder.decode(null, record.getBytes(UTF_8))).row()[1]);
+        return ValueText.format(((Effect.Upsert) decode(decoder, "1", record)).row()[1]);
+    }
+
+    private static Effect decode(RecordDecoder decoder, String key, String value) {
+        return decoder.decode(
+                key == null ? null : key.getBytes(UTF_8), decoder.parse(value == null ? null : value.getBytes(UTF_8)));
     }
 
     /** For a table {@code (id INT PRIMARY KEY, v type)}. A null setting is not set. */
@@ -250,9 +285,12 @@ class RecordDecoderTest {
                 new TableDefinition("t", columns, List.of(0)),
                 new Store.Table(new StoreId(1), List.of(0), nulls),
                 List.of(0, 1));
+        var target = new Target(table);
         return new RecordDecoder(
                 new SourceSpec.Kafka(
                         "", format, Optional.empty(), Optional.ofNullable(decimals), Optional.ofNullable(timestamps)),
-                new Target(table));
+                target,
+                new AbsentFields(target, "t", true),
+                false);
     }
 }

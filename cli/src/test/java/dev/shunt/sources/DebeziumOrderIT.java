@@ -1,0 +1,497 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The orders in which Debezium's records can arrive, and which a real connector cannot be made to show. They are written by hand, in
+ * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
+ */
+class DebeziumOrderIT {
+    private static final int CASES = 30;
+    private static final String LEFT_OUT = "__debezium_unavailable_value";
+
+    @TempDir
+    private static Path folder;
+
+    private static KafkaBroker broker;
+    private static SourceRig rig;
+    private static Producer<String, String> producer;
+    private static int cases;
+
+    /** The case's connector, and the end of its tables' names. Those are a and b, and k, which has no key. */
+    private final String name = "c" + cases++;
+
+    private final Map<String, String> settings = new HashMap<>(KafkaConnect.FAITHFUL);
+    private long clock = System.currentTimeMillis();
+
+    @BeforeAll
+    static void start() throws IOException {
+        broker = new KafkaBroker(folder.resolve("kafka"));
+        rig = new SourceRig(LocalCluster.start(folder, 1));
+        var graph = new StringBuilder(SourceRig.REJECTS);
+        for (int number = 0; number < CASES; number++) {
+            graph.append("""
+                    CREATE TABLE a_c%1$d (id INT PRIMARY KEY, v TEXT); CREATE TABLE b_c%1$d (id INT PRIMARY KEY, v TEXT);
+                    CREATE TABLE k_c%1$d (id INT, v TEXT);""".formatted(number));
+        }
+        rig.cluster.apply(graph.toString());
+        producer = broker.producer(Map.of("linger.ms", 0));
+    }
+
+    @AfterAll
+    static void stop() {
+        producer.close();
+        rig.close();
+        broker.close();
+    }
+
+    @BeforeEach
+    void createTopics() throws Exception {
+        settings.put("connector.class", "io.debezium.connector.postgresql.PostgresConnector");
+        settings.put("plugin.name", "pgoutput");
+        settings.put("topic.prefix", name);
+        broker.createTopic(name + ".transaction", 1);
+        broker.createTopic(topic("a"), 2);
+        broker.createTopic(topic("b"), 1);
+    }
+
+    @AfterEach
+    void forgetSources() {
+        rig.forgetAll();
+    }
+
+    @Test
+    void aTransactionWaitsForItsEndAndThenForEveryChangeThatItCountsAndSoDoLaterOnes() throws Exception {
+        followAfterASnapshot();
+        change(1, 1, "a", 0, "u", 1, "x");
+        rig.await("source", State.STREAMING, "wait for their transaction's end");
+        end(1, "a", 2, "unfollowed", 5);
+        change(2, 1, "b", 0, "u", 1, "y");
+        end(2, "b", 1);
+        // Its connector has started again.
+        change(1, 1, "a", 0, "u", 1, "x");
+        rig.await("source", State.STREAMING, "transaction 1 waits for 1 of its changes");
+        eventually(() -> assertThat(rig.status("source").lagSeconds()).isGreaterThan(2));
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        change(1, 2, "a", 1, "c", 2, "x");
+        awaitRows("a 1 x", "a 2 x", "b 1 y");
+        eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+    }
+
+    @Test
+    void whatIsSentAgainLandsOnceThoughTheSourceHasRestartedAndRowsShareAnLsn() throws Exception {
+        broker.createTopic(topic("k"), 1);
+        snapshot(1, "a", 1, "last");
+        follow("a", "k");
+        for (int run = 0; run < 2; run++) {
+            send("k", 0, null, logged(1, 1, 5, "c", 7, "same"));
+            send("k", 0, null, logged(1, 2, 5, "c", 7, "same"));
+            change(1, 1, "a", 0, "u", 1, "first");
+            end(1, "k", 2, "a", 1);
+            change(2, 1, "a", 0, "u", 1, "second");
+            end(2, "a", 1);
+            awaitRows("a 1 second", "k 7 same", "k 7 same");
+            eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+            rig.declare(Map.of());
+            follow("a", "k");
+        }
+        change(3, 1, "a", 1, "c", 2, "third");
+        end(3, "a", 1);
+        awaitRows("a 1 second", "a 2 third", "k 7 same", "k 7 same");
+        assertThat(rig.status("source").changes()).isEqualTo(6);
+    }
+
+    @Test
+    void aTransactionWhoseChangesAreNumberedAfreshInItsMiddleLandsWhole() throws Exception {
+        followAfterASnapshot();
+        end(1);
+        begin(2);
+        send("b", 0, 2, logged(2, 1, 11, "c", 2, "x"));
+        send("b", 0, 3, logged(2, 2, 12, "c", 3, "x"));
+        // It goes on after the first, and passes an earlier commit again on its way there.
+        begin(1);
+        end(1);
+        begin(2);
+        end(2, "b", 2);
+        rig.await("source", State.STREAMING, "transaction 2 waits for 2 of its changes");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        send("b", 0, 3, logged(2, 1, 12, "c", 3, "x"));
+        send("b", 0, 4, logged(2, 2, 12, "c", 4, "x"));
+        awaitRows("a 1 old", "b 1 old", "b 2 x", "b 3 x", "b 4 x");
+    }
+
+    @Test
+    void aTruncationKeepsItsPlaceAmongOtherPartitionsAndIsNotRepeatedInThem() throws Exception {
+        followAfterASnapshot();
+        send("a", 0, null, logged(1, 2, 2, "t", 0, ""));
+        change(1, 3, "a", 0, "c", 3, "after");
+        end(1, "a", 3);
+        rig.await("source", State.STREAMING, "transaction 1 waits");
+        change(1, 1, "a", 1, "c", 2, "before");
+        awaitRows("a 3 after", "b 1 old");
+
+        broker.growTopic(topic("a"), 3);
+        rig.await("source", State.STREAMING, "5 partitions");
+        try (Producer<String, String> later = broker.producer(Map.of())) {
+            later.send(new ProducerRecord<>(topic("a"), 2, null, logged(1, 2, 2, "t", 0, "")))
+                    .get();
+        }
+        change(2, 1, "b", 0, "u", 1, "x");
+        end(2, "b", 1);
+        awaitRows("a 3 after", "b 1 x");
+        eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+        awaitRows("a 3 after", "b 1 x");
+    }
+
+    @Test
+    void aChangeThatCanNoLongerComeStopsTheSourceAndASnapshotAndAResetMendThat() throws Exception {
+        followAfterASnapshot();
+        change(1, 1, "a", 0, "u", 1, "x");
+        end(1, "a", 1, "b", 1);
+        change(2, 1, "b", 0, "u", 1, "y");
+        end(2, "b", 1);
+        rig.await("source", State.STOPPED, "does not have the changes that the end of transaction 1 counts");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        snapshot(2, "b", 2, "last");
+        rig.admin.resetSource("source");
+        awaitRows("b 2 old");
+    }
+
+    @Test
+    void aSnapshotReplacesAllRowsAtItsLastAndOutlastsOneThatFailed() throws Exception {
+        followAfterASnapshot();
+        change(5, 1, "b", 0, "u", 1, "x");
+        end(5, "b", 1);
+        awaitRows("a 1 old", "b 1 x");
+        snapshot(2, "a", 2, "first");
+        snapshot(2, "a", 3, "true");
+        snapshot(3, "a", 3, "first");
+        snapshot(3, "a", 4, "last_in_data_collection");
+        rig.await("source", State.COPYING, "the last row of the connector's snapshot");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 x");
+
+        broker.createTopic(topic("unfollowed"), 1);
+        snapshot(3, "unfollowed", 1, "last");
+        awaitRows("a 3 old", "a 4 old");
+        // The origin is another server now.
+        change(1, 1, "b", 0, "c", 1, "y");
+        end(1, "b", 1);
+        awaitRows("a 3 old", "a 4 old", "b 1 y");
+    }
+
+    @Test
+    void aLogThatGoesBackWithoutASnapshotStopsTheSource() throws Exception {
+        followAfterASnapshot();
+        change(5, 1, "b", 0, "u", 1, "x");
+        end(5, "b", 1);
+        send("b", 0, 1, logged(2, 1, 1, "u", 1, "y").replace("\"ts_ms\":20000", "\"ts_ms\":90000"));
+        end(2, "b", 1);
+        rig.await("source", State.STOPPED, "the origin's log has gone back");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 x");
+    }
+
+    @Test
+    void aSnapshotOnlyUpsertsIntoATableForWhichItIsFiltered() throws Exception {
+        settings.put("snapshot.select.statement.overrides", "public.b");
+        followAfterASnapshot();
+        snapshot(2, "a", 2, "first");
+        snapshot(2, "b", 2, "last");
+        awaitRows("a 2 old", "b 1 old", "b 2 old");
+    }
+
+    @Test
+    void aTableThatIsAddedComesUpToTheOthersAndWaitsWithThem() throws Exception {
+        snapshot(1, "a", 1, "first");
+        snapshot(1, "b", 1, "last");
+        follow("a");
+        change(1, 1, "a", 0, "u", 1, "x");
+        change(1, 1, "b", 0, "u", 1, "x");
+        end(1, "a", 1, "b", 1);
+        awaitRows("a 1 x");
+        rig.declare(Map.of());
+        change(2, 1, "b", 0, "u", 1, "y");
+        end(2, "a", 1, "b", 1);
+
+        follow("a", "b");
+        rig.await("source", State.COPYING, "transaction 2 waits for 1 of its changes in " + topic("a"));
+        assertThat(rows()).containsExactly("a 1 x");
+        change(2, 1, "a", 0, "u", 1, "y");
+        awaitRows("a 1 y", "b 1 y");
+    }
+
+    @Test
+    void aTopicWhoseSnapshotHasExpiredStopsTheSourceUntilThereIsAnother() throws Exception {
+        snapshot(1, "b", 1, "first");
+        snapshot(1, "b", 2, "true");
+        snapshot(1, "b", 3, "last");
+        broker.deleteRecordsBefore(topic("b"), 1);
+        follow("a", "b");
+        rig.await("source", State.STOPPED, "has lost its oldest records");
+        assertThat(rows()).isEmpty();
+
+        snapshot(2, "b", 1, "first");
+        snapshot(2, "b", 4, "last");
+        rig.admin.resetSource("source");
+        awaitRows("b 1 old", "b 4 old");
+    }
+
+    @Test
+    void changesWhoseEndsHaveExpiredAreReadAllTheSame() throws Exception {
+        snapshot(1, "b", 1, "last");
+        change(1, 1, "b", 0, "u", 1, "x");
+        end(1, "b", 1);
+        change(2, 1, "a", 0, "c", 1, "y");
+        end(2, "a", 1);
+        broker.deleteRecordsBefore(name + ".transaction", 1);
+        follow("a", "b");
+        awaitRows("a 1 y", "b 1 x");
+    }
+
+    @Test
+    void aTransactionThatCompactionTookAChangeFromLandsWithTheOneThatReplacedIt() throws Exception {
+        followAfterASnapshot();
+        rig.declare(Map.of());
+        change(1, 1, "b", 0, "c", 2, "x");
+        change(1, 2, "b", 0, "c", 3, "x");
+        change(1, 3, "b", 0, "d", 1, "");
+        send("b", 0, 1, null);
+        end(1, "b", 3);
+        change(2, 1, "b", 0, "u", 2, "y");
+        compactB("{\"id\":1}", "{\"id\":2}");
+        follow("a", "b");
+        rig.await("source", State.STREAMING, "wait for their transaction's end");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        end(2, "b", 1);
+        awaitRows("a 1 old", "b 2 y", "b 3 x");
+    }
+
+    @Test
+    void aValueThatIsLeftOutIsNotTakenOverAChangeThatWasCompacted() throws Exception {
+        followAfterASnapshot();
+        rig.declare(Map.of());
+        change(1, 1, "b", 0, "u", 1, "new");
+        change(1, 2, "b", 0, "u", 1, LEFT_OUT);
+        end(1, "b", 2);
+        compactB("{\"id\":1}");
+        follow("a", "b");
+        rig.await("source", State.STOPPED, "compacted unread");
+    }
+
+    @Test
+    void aPositionThatHasOnlyOffsetsGoesOnFromTheMiddleOfATransaction() throws Exception {
+        snapshot(1, "b", 1, "last");
+        change(1, 1, "b", 0, "c", 2, "x");
+        followOnlyTheTopicOfB();
+        awaitRows("b 1 old", "b 2 x");
+        rig.declare(Map.of());
+        broker.deleteRecordsBefore(topic("b"), 2);
+        change(1, 2, "b", 0, "c", 3, "x");
+        end(1, "b", 2);
+
+        follow("b");
+        awaitRows("b 1 old", "b 2 x", "b 3 x");
+        rig.await("source", State.STREAMING, "");
+        change(2, 1, "b", 0, "d", 1, "");
+        end(2, "b", 2);
+        rig.await("source", State.STREAMING, "transaction 2 waits");
+    }
+
+    @Test
+    void butNotFromTheMiddleOfASnapshot() throws Exception {
+        snapshot(1, "b", 1, "first");
+        followOnlyTheTopicOfB();
+        awaitRows("b 1 old");
+        rig.declare(Map.of());
+        snapshot(1, "b", 2, "last");
+
+        follow("b");
+        rig.await("source", State.STOPPED, "run shunt reset-source, which reads that snapshot whole");
+        assertThat(rows()).containsExactly("b 1 old");
+        rig.admin.resetSource("source");
+        awaitRows("b 1 old", "b 2 old");
+    }
+
+    @Test
+    void aRejectedChangeCountsForItsTransaction() throws Exception {
+        snapshot(1, "b", 1, "last");
+        rig.declare(Map.of("source", source(Optional.of("rejects"), "b")));
+        change(1, 1, "b", 0, "u", 1, "\\ud83d");
+        change(1, 2, "b", 0, "c", 2, "x");
+        end(1, "b", 2);
+        awaitRows("b 1 old", "b 2 x");
+        assertThat(rig.status("source").rejected()).isOne();
+    }
+
+    @Test
+    void mysqlsTransactionsAndTruncationsLandOnceWithOrWithoutGtids() throws Exception {
+        String change = """
+                {"op":"%s","after":{"id":%d,"v":"x"},"source":{"file":"binlog.000001","pos":%d,"gtid":%s},"transaction":%s}""";
+        String block = "{\"id\":\"%s\",\"data_collection_order\":1}";
+        String first = "file=binlog.000001,pos=200";
+        String second = "3e11fa47-71ca-11e1-9e33-c80aa9429562:7";
+        followAfterASnapshot();
+        for (int run = 0; run < 2; run++) {
+            send("b", 0, null, change.formatted("t", 0, 100, null, null));
+            awaitRows(run == 0 ? new String[] {"a 1 old"} : new String[] {"a 1 old", "b 2 x", "b 3 x"});
+            send("b", 0, 2, change.formatted("c", 2, 250, null, block.formatted(first)));
+            boundary("END", first, "b", 1);
+            send("b", 0, 3, change.formatted("c", 3, 50, '"' + second + '"', block.formatted(second)));
+            boundary("END", second, "b", 1);
+            awaitRows("a 1 old", "b 2 x", "b 3 x");
+        }
+        String third = second.replace(":7", ":8");
+        send("b", 0, 4, change.formatted("c", 4, 90, '"' + third + '"', block.formatted(third)));
+        boundary("END", third, "b", 1);
+        awaitRows("a 1 old", "b 2 x", "b 3 x", "b 4 x");
+        assertThat(rig.status("source").changes()).isEqualTo(6);
+    }
+
+    @Test
+    void aTopicOfTransactionsWithSeveralPartitionsStopsTheSource() throws Exception {
+        broker.growTopic(name + ".transaction", 2);
+        follow("a");
+        rig.await("source", State.STOPPED, "does not tell the order of the transactions");
+    }
+
+    @Test
+    void soDoesOneOfRowsWithoutAKey() throws Exception {
+        broker.createTopic(topic("k"), 2);
+        send("k", 1, null, logged(1, 1, 1, "c", 7, "x"));
+        end(1, "k", 1);
+        follow("k");
+        rig.await("source", State.STOPPED, "has no key, and so no place in the order");
+    }
+
+    private void followAfterASnapshot() throws Exception {
+        snapshot(1, "a", 1, "first");
+        snapshot(1, "b", 1, "last");
+        follow("a", "b");
+        awaitRows("a 1 old", "b 1 old");
+    }
+
+    private void follow(String... tables) throws IOException {
+        rig.declare(Map.of("source", source(Optional.empty(), tables)));
+    }
+
+    private void followOnlyTheTopicOfB() {
+        rig.declare(Map.of(
+                "source",
+                new SourceSpec(
+                        Map.of("b_" + name, topic("b")),
+                        Optional.empty(),
+                        Optional.empty(),
+                        SourceRig.topic(broker, "b", SourceSpec.Format.DEBEZIUM, Optional.empty())
+                                .kafka())));
+    }
+
+    private SourceSpec source(Optional<String> rejects, String... tables) throws IOException {
+        Path connector = Files.writeString(folder.resolve(name + ".json"), Json.write(settings));
+        SourceSpec.Kafka kafka = Json.read(
+                Json.write(
+                        Map.of("brokers", broker.address(), "format", "debezium", "connector", connector.toString())),
+                SourceSpec.Kafka.class);
+        return new SourceSpec(
+                Arrays.stream(tables).collect(Collectors.toMap(table -> table + "_" + name, this::topic)),
+                rejects,
+                Optional.empty(),
+                Optional.of(kafka));
+    }
+
+    private List<String> rows() {
+        return rig.query("""
+                        SELECT 'a', * FROM a_%1$s UNION ALL SELECT 'b', * FROM b_%1$s UNION ALL SELECT 'k', * FROM k_%1$s
+                        ORDER BY 1, 2""".formatted(name)).stream()
+                .map(row -> String.join(" ", row))
+                .toList();
+    }
+
+    private void awaitRows(String... rows) {
+        eventually(() ->
+                assertThat(rows()).as(() -> rig.status("source").toString()).containsExactly(rows));
+    }
+
+    /** Only a segment that has been followed by another is compacted. */
+    private void compactB(String... keys) throws Exception {
+        broker.configure(
+                topic("b"), Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+        eventually(() -> {
+            var _ = producer.send(
+                    new ProducerRecord<>(topic("b"), 0, Long.valueOf(clock += 2), "{\"id\":0}", (String) null));
+            assertThat(broker.keys(topic("b"))).containsOnlyOnce(keys);
+        });
+    }
+
+    private String topic(String table) {
+        return name + ".public." + table;
+    }
+
+    private void snapshot(int number, String table, int id, String marker) throws Exception {
+        send(table, 0, id, """
+                {"op":"r","after":{"id":%d,"v":"old"},"source":{"snapshot":"%s","lsn":1,"txId":%d,"ts_ms":-1}}""".formatted(id, marker, number));
+    }
+
+    private void change(int transaction, int order, String table, int partition, String operation, int id, String v)
+            throws Exception {
+        send(table, partition, id, logged(transaction, order, order, operation, id, v));
+    }
+
+    private static String logged(int transaction, int order, int lsn, String operation, int id, String v) {
+        return """
+                {"op":"%4$s","after":{"id":%5$d,"v":"%6$s"},"transaction":{"id":"%1$d:%3$d","data_collection_order":%2$d},
+                "source":{"txId":%1$d,"lsn":%3$d,"sequence":"[\\"%7$d\\",\\"%3$d\\"]","ts_ms":%1$d0000}}""".formatted(transaction, order, lsn, operation, id, v, 100 * (transaction - 1));
+    }
+
+    private void begin(int transaction) throws Exception {
+        boundary("BEGIN", transaction + ":1");
+    }
+
+    /** {@code counts} are tables, each followed by its number of changes. */
+    private void end(int transaction, Object... counts) throws Exception {
+        boundary("END", transaction + ":" + 100 * transaction, counts);
+    }
+
+    private void boundary(String status, String id, Object... counts) throws Exception {
+        var tables = new StringBuilder();
+        for (int at = 0; at < counts.length; at += 2) {
+            tables.append(at > 0 ? "," : "")
+                    .append("{\"data_collection\":\"public.%s\",\"event_count\":%s}"
+                            .formatted(counts[at], counts[at + 1]));
+        }
+        String value = "{\"status\":\"%s\",\"id\":\"%s\",\"data_collections\":[%s]}".formatted(status, id, tables);
+        producer.send(new ProducerRecord<>(name + ".transaction", 0, ++clock, null, value))
+                .get();
+    }
+
+    private void send(String table, int partition, Integer id, String value) throws Exception {
+        producer.send(new ProducerRecord<>(
+                        topic(table), partition, ++clock, id == null ? null : "{\"id\":" + id + "}", value))
+                .get();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Unreadable;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/** A record of one of Debezium's tables, and where it belongs in the origin's history. */
+record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) {
+    sealed interface Kind {}
+
+    /**
+     * A change from the origin's log.
+     *
+     * @param place its own in that log, which rises within its transaction, though several may share one
+     * @param order its number among its transaction's changes of its table, from 1. It is 0 if no end counts it
+     */
+    record Logged(String transaction, LogPoint point, long place, long order) implements Kind {}
+
+    /** @param marker Debezium's, such as {@code first} or {@code last_in_data_collection} */
+    record SnapshotRow(String snapshot, String marker) implements Kind {}
+
+    /** A row of an incremental snapshot, which is as new as the changes around it. */
+    record Refreshed() implements Kind {}
+
+    record Tombstone() implements Kind {}
+
+    record Garbage(Unreadable why) implements Kind {}
+
+    static Change of(ConsumerRecord<byte[], byte[]> record, RecordDecoder decoder) {
+        try {
+            Document value = decoder.parse(record.value());
+            return new Change(record, value, kindOf(record, value.payload()));
+        } catch (Unreadable why) {
+            return new Change(
+                    record, new Document(MissingNode.getInstance(), MissingNode.getInstance()), new Garbage(why));
+        }
+    }
+
+    /** By the connector's clock, unless the brokers stamp the topic's records. */
+    long sentMillis() {
+        return record.timestamp();
+    }
+
+    /** By the origin's clock. */
+    long writtenMillis() {
+        return source().path("ts_ms").asLong();
+    }
+
+    JsonNode source() {
+        return value.payload().path("source");
+    }
+
+    String operation() {
+        return value.payload().path("op").asText();
+    }
+
+    /** It is new at each start of the connector. Older releases of Debezium do not send it. */
+    Optional<String> run() {
+        return runOf(record);
+    }
+
+    private static Optional<String> runOf(ConsumerRecord<?, ?> record) {
+        return Optional.ofNullable(record.headers().lastHeader("__debezium.context.runId"))
+                .map(Header::value)
+                .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
+    }
+
+    static Kind kindOf(ConsumerRecord<?, ?> record, JsonNode payload) {
+        JsonNode source = payload.path("source");
+        if (payload.isNull()) {
+            return new Tombstone();
+        } else if (!source.has("lsn") && !source.has("pos")) {
+            throw new Unreadable("it is not a change from Debezium's connector for PostgreSQL, MySQL or MariaDB");
+        }
+        long place = source.path(source.has("lsn") ? "lsn" : "pos").asLong();
+        if (payload.path("op").asText().equals("r")) {
+            String marker = source.path("snapshot").asText();
+            return marker.equals("incremental")
+                    ? new Refreshed()
+                    : new SnapshotRow(
+                            place + " " + source.path("txId").asText() + " "
+                                    + runOf(record).orElse(""),
+                            marker);
+        }
+        JsonNode block = payload.path("transaction");
+        String transaction = block.isObject()
+                ? LogPoint.transactionOf(block.path("id").asText())
+                : source.has("lsn")
+                        ? source.path("txId").asText()
+                        : source.path("gtid")
+                                .asText("file=" + source.path("file").asText() + ",pos=" + place);
+        return new Logged(
+                transaction,
+                LogPoint.ofChange(source, transaction),
+                place,
+                block.path("data_collection_order").asLong());
+    }
+}

@@ -1,0 +1,182 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Unreadable;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.record.TimestampType;
+
+/** Reads the connector's topic of transactions, and gives each transaction's end once, in the origin's order of commits. */
+final class Ends {
+    /** Debezium puts an underscore for each of these in a topic's name. */
+    private static final Pattern NOT_IN_A_TOPIC = Pattern.compile("[^\\w.-]");
+    /** By so much a broker may stamp a beginning later than its changes. */
+    private static final long BROKERS_SKEW_MILLIS = 1_000;
+
+    /**
+     * @param counts by topic, how many changes it has
+     * @param begunAgainMillis if it was begun more than once, when last. Only the changes that were sent since are counted
+     */
+    record End(
+            String transaction,
+            LogPoint commit,
+            Map<String, Long> counts,
+            Optional<Long> begunAgainMillis,
+            long offset,
+            long sentMillis) {}
+
+    private record Begun(OffsetAndMetadata first, Optional<Long> againMillis) {}
+
+    private final TopicLanes topic;
+    private final String prefix;
+    private final Documents documents = new Documents();
+    private final SequencedMap<String, Begun> begun = new LinkedHashMap<>();
+    private LogPoints commits;
+    private LogPoints uncounted;
+    private Optional<End> next = Optional.empty();
+
+    Ends(TopicLanes topic, String prefix, LogPoints commits, LogPoints uncounted) {
+        this.topic = topic;
+        this.prefix = prefix;
+        this.commits = commits;
+        this.uncounted = uncounted;
+    }
+
+    TopicLanes topic() {
+        return topic;
+    }
+
+    /** Those that have been passed. */
+    LogPoints commits() {
+        return commits;
+    }
+
+    /** See {@link Offsets.Origin#uncounted}. */
+    LogPoints uncounted() {
+        return uncounted;
+    }
+
+    /** The first offset that has not been passed. */
+    long offset() {
+        return lane().map(lane -> lane.next().offset()).orElse(0L);
+    }
+
+    /** Where a later run must go on, to see the beginnings of a transaction that has not ended. */
+    List<OffsetAndMetadata> places() {
+        return begun.isEmpty()
+                ? topic.all().stream().map(Lane::next).toList()
+                : List.of(begun.firstEntry().getValue().first);
+    }
+
+    /** Whether this round has a record that has not been passed. */
+    boolean hasMore() {
+        return head().isPresent();
+    }
+
+    /** Passes over what a complete snapshot replaces. */
+    void dropBefore(long millis) {
+        while (head().filter(record -> record.timestamp() < millis).isPresent()) {
+            lane().orElseThrow().advance();
+        }
+    }
+
+    /** The next that this round has, if it was sent before that time. It stays the next until {@link #pass}. */
+    Optional<End> nextBefore(long millis) {
+        while (next.isEmpty()
+                && head().filter(first -> first.timestamp() < millis).isPresent()) {
+            Lane lane = lane().orElseThrow();
+            next = read(lane.head().orElseThrow(), lane.next());
+            if (next.isEmpty()) {
+                lane.advance();
+            }
+        }
+        return next.filter(end -> end.sentMillis < millis);
+    }
+
+    void pass(boolean wasCounted) {
+        commits = commits.upTo(next.orElseThrow().commit);
+        uncounted = wasCounted ? uncounted : commits;
+        next = Optional.empty();
+        begun.clear();
+        lane().orElseThrow().advance();
+    }
+
+    /** The ends of some of those may have expired. */
+    void goOnFrom(LogPoints passed) {
+        commits = passed;
+        uncounted = passed;
+        next = Optional.empty();
+    }
+
+    /** For a complete snapshot, which may be of another log. */
+    void startOver() {
+        goOnFrom(LogPoints.NONE);
+        begun.clear();
+    }
+
+    private Optional<Lane> lane() {
+        if (topic.all().size() > 1) {
+            throw Halt.stopped(
+                    ("topic %s has %d partitions, and so does not tell the order of the transactions; create it"
+                                    + " again with one, and run shunt reset-source")
+                            .formatted(topic.name(), topic.all().size()));
+        }
+        return topic.all().isEmpty()
+                ? Optional.empty()
+                : Optional.of(topic.all().getFirst());
+    }
+
+    private Optional<ConsumerRecord<byte[], byte[]>> head() {
+        return lane().flatMap(lane -> lane.head().filter(record -> record.offset() < lane.end()));
+    }
+
+    private Optional<End> read(ConsumerRecord<byte[], byte[]> record, OffsetAndMetadata place) {
+        try {
+            JsonNode boundary = documents
+                    .parse(record.value() == null ? new byte[0] : record.value())
+                    .payload();
+            String id = boundary.path("id").asText();
+            String transaction = LogPoint.transactionOf(id);
+            if (boundary.path("status").asText().equals("BEGIN")) {
+                long skew = record.timestampType() == TimestampType.LOG_APPEND_TIME ? BROKERS_SKEW_MILLIS : 0;
+                begun.merge(
+                        transaction,
+                        new Begun(place, Optional.empty()),
+                        (old, _) -> new Begun(old.first, Optional.of(record.timestamp() - skew)));
+                return Optional.empty();
+            }
+            LogPoint commit = LogPoint.ofCommit(id);
+            if (commits.covers(commit)) {
+                begun.remove(transaction);
+                return Optional.empty();
+            }
+            Optional<Long> again = Optional.ofNullable(begun.get(transaction)).flatMap(Begun::againMillis);
+            return Optional.of(
+                    new End(transaction, commit, countsIn(boundary), again, record.offset(), record.timestamp()));
+        } catch (Unreadable why) {
+            throw Halt.stopped(
+                    "cannot read the record at %s: %s; delete the topic's records up to there, and run shunt reset-source"
+                            .formatted(RowWriter.placeOf(record), why.getMessage()));
+        }
+    }
+
+    private Map<String, Long> countsIn(JsonNode end) {
+        var counts = new HashMap<String, Long>();
+        for (JsonNode table : end.path("data_collections")) {
+            String name = prefix + "." + table.path("data_collection").asText();
+            counts.merge(
+                    NOT_IN_A_TOPIC.matcher(name).replaceAll("_"),
+                    table.path("event_count").asLong(),
+                    Long::sum);
+        }
+        return counts;
+    }
+}

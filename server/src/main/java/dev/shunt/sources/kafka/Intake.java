@@ -1,0 +1,133 @@
+package dev.shunt.sources.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Fills the lanes, in rounds. Each begins by noting where all partitions end, so once every lane {@link Lane#isSettled}, an empty one
+ * is known to have had nothing then, and not merely to be unfetched.
+ */
+final class Intake {
+    private static final Duration POLL = Duration.ofMillis(100);
+    /** Nothing but a round finds new topics and partitions. */
+    private static final Duration LONGEST_ROUND = Duration.ofSeconds(1);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final TopicAdmin admin;
+    private final Holes holes;
+    private final List<TopicLanes> topics;
+    private final Map<TopicPartition, Lane> lanes = new HashMap<>();
+    private final Map<String, TopicLanes> byName = new HashMap<>();
+    private final LongSupplier currentAtMillis;
+    private long round;
+    private long nextRoundAt;
+
+    Intake(
+            Consumer<byte[], byte[]> consumer,
+            TopicAdmin admin,
+            Holes holes,
+            List<TopicLanes> topics,
+            LongSupplier currentAtMillis) {
+        this.consumer = consumer;
+        this.admin = admin;
+        this.holes = holes;
+        this.topics = topics;
+        this.currentAtMillis = currentAtMillis;
+        topics.forEach(topic -> byName.put(topic.name(), topic));
+    }
+
+    long round() {
+        return round;
+    }
+
+    void beginRound() {
+        Map<String, TopicDescription> described = admin.describeExisting(byName.keySet());
+        List<Lane> found = topics.stream()
+                .flatMap(topic ->
+                        topic.update(Optional.ofNullable(described.get(topic.name())), admin, round == 0).stream())
+                .toList();
+        if (!found.isEmpty()) {
+            found.forEach(lane -> lanes.put(lane.partition(), lane));
+            consumer.assign(lanes.keySet());
+            found.forEach(lane -> consumer.seek(lane.partition(), lane.fetched()));
+        }
+        ends().forEach((partition, end) -> lanes.get(partition).endAt(end));
+        round++;
+        nextRoundAt = System.nanoTime() + LONGEST_ROUND.toNanos();
+    }
+
+    /** The next round is wanted though no record may come. */
+    void hurry() {
+        nextRoundAt = System.nanoTime();
+    }
+
+    /** Fetches more. If the round has been used up, it begins the next, once there is a reason to. */
+    void fill(boolean isRoundUsedUp) throws InterruptedException {
+        poll(isRoundUsedUp && isNextRoundDue() ? Duration.ZERO : POLL);
+        if (isRoundUsedUp && isNextRoundDue()) {
+            beginRound();
+        }
+    }
+
+    private boolean isNextRoundDue() {
+        return System.nanoTime() - nextRoundAt >= 0
+                || lanes.values().stream().anyMatch(lane -> lane.fetched().offset() > lane.end());
+    }
+
+    Map<TopicPartition, Long> ends() {
+        return lanes.isEmpty() ? Map.of() : admin.endsOf(lanes.keySet());
+    }
+
+    void requireSameTopics() {
+        Map<String, TopicDescription> described = admin.describeExisting(byName.keySet());
+        topics.forEach(topic -> topic.requireSame(Optional.ofNullable(described.get(topic.name()))));
+    }
+
+    boolean isSettled() {
+        for (Lane lane : lanes.values()) {
+            if (!lane.isSettled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Fetches only for the lanes that are empty, which bounds the memory. */
+    private void poll(Duration timeout) throws InterruptedException {
+        if (lanes.isEmpty()) {
+            Thread.sleep(timeout);
+            return;
+        }
+        consumer.pause(lanes.keySet());
+        consumer.resume(lanes.values().stream()
+                .filter(Lane::isEmpty)
+                .map(Lane::partition)
+                .toList());
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+        records.nextOffsets().forEach((partition, next) -> {
+            Lane lane = lanes.get(partition);
+            TopicLanes topic = byName.get(partition.topic());
+            holes.look(
+                    partition,
+                    lane.fetched().offset(),
+                    next.offset(),
+                    records.records(partition),
+                    topic.cleanup(),
+                    Math.max(topic.start().begunAtMillis(), currentAtMillis.getAsLong()));
+            lane.add(records.records(partition), next);
+        });
+    }
+
+    boolean hasOpenHoles() {
+        holes.settle(partition -> lanes.get(partition).next().offset());
+        return holes.areOpen();
+    }
+}

@@ -1,0 +1,511 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * One run of a source that follows Debezium's origin. It takes the transactions in the order of their ends, each once all the changes
+ * that its end counts have come, and a complete snapshot as one more. So it commits only states that the origin has had.
+ *
+ * <p>A table that is new or reset, or has gained a column, is read from its topic's beginning. The source then catches up in one
+ * commit, as the topics' oldest records need not be of whole transactions.
+ */
+final class OriginReader {
+    private static final Duration TICK = Duration.ofSeconds(1);
+    /** A transaction that waits for more is kept from the sink up to this size, so that those before it can be committed. */
+    private static final long MOST_STAGED_BYTES = 1 << 20;
+    /** A position that has only offsets needs no more ends than the last. */
+    private static final long RECENT_BOUNDARIES = 1_000;
+
+    private enum Step {
+        MADE,
+        NEEDS_RECORDS,
+        NEEDS_A_ROUND
+    }
+
+    /** The last moment at which the sink had whole transactions only. {@code read} lies after any beginning that has no end yet. */
+    private record Whole(
+            List<TableChanges.Place> tables,
+            List<OffsetAndMetadata> transactions,
+            long read,
+            LogPoints commits,
+            LogPoints uncounted,
+            Snapshots.Seen snapshots) {}
+
+    private final Clients clients;
+    private final Sink sink;
+    private final String prefix;
+    private final Snapshots snapshots;
+    private final List<OriginTable> tables = new ArrayList<>();
+    private final Ends ends;
+    private final Intake intake;
+    /** Whether some table has only offsets, from an earlier release or {@code follows = "topic"}. */
+    private final boolean adopts;
+    /** While the tables that are read again have not come up to the others, where those stand. */
+    private Optional<Offsets.Origin> ahead;
+    /** Where the topic of transactions ended as the source began to catch up. */
+    private Optional<Long> catchingUpTo = Optional.empty();
+
+    private boolean isInSnapshot;
+    /** The round in which the snapshot was first seen to be over. Its last rows in other partitions are in the next. */
+    private Optional<Long> overInRound = Optional.empty();
+
+    private long lookedElsewhereAt = System.nanoTime() - TICK.toNanos();
+    /** Whether the sink has a part of a transaction. */
+    private boolean isOpen;
+
+    private Optional<Whole> whole = Optional.empty();
+    private Offsets committed;
+    private Map<TopicPartition, Long> committedOffsets = Map.of();
+    private Optional<String> awaited = Optional.empty();
+
+    OriginReader(SourceSpec.Kafka spec, Map<String, String> connector, Clients clients, Sink sink) {
+        this.clients = clients;
+        this.sink = sink;
+        prefix = connector.get("topic.prefix");
+        committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
+        var starts = new HashMap<Target, Optional<Offsets.Topic>>();
+        sink.record().spec().tables().forEach((name, topic) -> starts.put(sink.target(name), startOf(name, topic)));
+        boolean goesOn = starts.values().stream().anyMatch(Optional::isPresent);
+        Optional<Offsets.Origin> origin = committed
+                .origin()
+                .filter(known -> goesOn && known.transactions().name().equals(transactionTopic()));
+        adopts = goesOn && origin.isEmpty();
+        snapshots =
+                new Snapshots(connector, origin.map(Offsets.Origin::snapshots).orElse(Snapshots.Seen.NONE));
+        if (adopts) {
+            snapshots.noteBegun();
+        }
+        var holes = new Holes(clients.fetcher(), clients.consumer());
+        starts.forEach((target, start) -> tables.add(new OriginTable(
+                spec,
+                sink,
+                target,
+                start.orElseGet(
+                        () -> Offsets.Topic.unread(sink.record().spec().tables().get(target.name()), "")),
+                start.isEmpty(),
+                holes,
+                snapshots)));
+        ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
+        ends = openEnds(origin);
+        intake = new Intake(
+                clients.consumer(),
+                clients.admin(),
+                holes,
+                Stream.concat(Stream.of(ends.topic()), tables.stream().map(OriginTable::topic))
+                        .toList(),
+                sink::currentAtMillis);
+    }
+
+    /** Empty if the table must be read from its topic's beginning. */
+    private Optional<Offsets.Topic> startOf(String table, String topic) {
+        Target target = sink.target(table);
+        Optional<Offsets.Topic> start = committed.of(target, topic);
+        if (start.isEmpty()) {
+            KafkaReader.requireNoRows(sink, target, topic);
+        }
+        return start.filter(_ -> sink.addedColumns(target).isEmpty()
+                && sink.widenedColumns(target).isEmpty());
+    }
+
+    private String transactionTopic() {
+        return prefix + ".transaction";
+    }
+
+    private Ends openEnds(Optional<Offsets.Origin> origin) {
+        if (origin.isPresent() && ahead.isEmpty()) {
+            return new Ends(
+                    new TopicLanes(origin.get().transactions()),
+                    prefix,
+                    origin.get().commits(),
+                    origin.get().uncounted());
+        }
+        String id = origin.map(known -> known.transactions().id()).orElse("");
+        return new Ends(
+                new TopicLanes(
+                        Offsets.Topic.unread(transactionTopic(), id), adopts ? RECENT_BOUNDARIES : Long.MAX_VALUE),
+                prefix,
+                LogPoints.NONE,
+                LogPoints.NONE);
+    }
+
+    /** Ends only by throwing. */
+    void follow() {
+        try {
+            intake.beginRound();
+            if (adopts || tables.stream().anyMatch(OriginTable::isReadAgain)) {
+                beginCatchingUp();
+            } else {
+                markWhole();
+                noteCommitted();
+            }
+            while (true) {
+                report();
+                long start = System.nanoTime();
+                while (System.nanoTime() - start < TICK.toNanos()) {
+                    work();
+                }
+                commit();
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } catch (OffsetOutOfRangeException e) {
+            commitBeforeStopping();
+            throw Halt.stopped("Kafka no longer has the offsets %s, so changes may be lost; %s"
+                    .formatted(e.offsetOutOfRangePartitions(), OriginTable.TAKE_A_SNAPSHOT));
+        } catch (Halt halt) {
+            if (halt.state() == State.STOPPED) {
+                commitBeforeStopping();
+            }
+            throw halt;
+        }
+    }
+
+    private void beginCatchingUp() {
+        long end = ends.topic().all().stream().mapToLong(Lane::end).sum();
+        if (ahead.isPresent() && ends.offset() > offsetOf(ahead.get())) {
+            throw Halt.stopped("topic %s has lost records that were not yet read; %s"
+                    .formatted(transactionTopic(), OriginTable.TAKE_A_SNAPSHOT));
+        }
+        catchingUpTo = Optional.of(end);
+        isOpen = true;
+        tables.forEach(table -> table.beginCatchingUp(adopts && !table.isReadAgain()));
+    }
+
+    private void work() throws InterruptedException {
+        Step step = intake.isSettled() ? step() : Step.NEEDS_RECORDS;
+        if (tables.stream().mapToLong(OriginTable::stagedBytes).sum() > MOST_STAGED_BYTES) {
+            open();
+            tables.forEach(OriginTable::writeStaged);
+        }
+        if (sink.isDue() || (step == Step.NEEDS_A_ROUND && sink.hasPending())) {
+            commit();
+        }
+        if (step != Step.MADE) {
+            intake.fill(step == Step.NEEDS_A_ROUND);
+        }
+    }
+
+    private Step step() {
+        if (ahead.filter(others -> ends.offset() >= offsetOf(others)).isPresent()) {
+            ends.goOnFrom(ahead.get().commits());
+            ahead = Optional.empty();
+        }
+        if (isInSnapshot || catchingUpTo.isPresent()) {
+            active().forEach(this::dropReplaced);
+            if (!intake.isSettled()) {
+                return Step.NEEDS_RECORDS;
+            }
+        }
+        if (isInSnapshot) {
+            return continueSnapshot();
+        }
+        Optional<Change> snapshot = nextSnapshot();
+        long before = snapshot.map(Change::sentMillis).orElse(Long.MAX_VALUE);
+        Optional<Ends.End> end = ends.nextBefore(before);
+        if (!intake.isSettled()) {
+            return Step.NEEDS_RECORDS;
+        } else if (ahead.filter(others -> ends.offset() >= offsetOf(others)).isPresent()) {
+            return Step.MADE;
+        }
+        long due = Math.min(before - 1, end.map(Ends.End::sentMillis).orElseGet(this::firstUnendedMillis));
+        for (OriginTable table : active()) {
+            // What lies before a change of this transaction must go first, whatever its time.
+            Predicate<Change> isDue = change -> !snapshots.isNew(change)
+                    && (change.sentMillis() <= due
+                            || (change.sentMillis() < before
+                                    && end.isPresent()
+                                    && table.changes().lacking(end.get()) > 0));
+            if (!table.changes().takeUpTo(end, ends, isDue, !table.isExcusedFromCounts())) {
+                return Step.NEEDS_RECORDS;
+            }
+        }
+        if (!nextSnapshot().equals(snapshot)) {
+            return Step.MADE;
+        } else if (end.isPresent()) {
+            return finish(end.get(), snapshot);
+        }
+        return snapshot.isPresent() ? beginSnapshot(snapshot.get()) : rest();
+    }
+
+    /** When the first change was sent that waits for its transaction's end. */
+    private long firstUnendedMillis() {
+        return active().stream()
+                .flatMap(table -> table
+                        .changes()
+                        .first(change -> change.kind() instanceof Change.Logged logged && logged.order() > 0)
+                        .stream())
+                .mapToLong(Change::sentMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Step finish(Ends.End end, Optional<Change> snapshot) {
+        boolean isCounted = true;
+        for (OriginTable table : active()) {
+            long lacking = table.changes().lacking(end);
+            isCounted &= lacking == 0;
+            // The table's topic is read from that snapshot on.
+            boolean isReplaced = ahead.isPresent() && end.sentMillis() < snapshots.sentMillis();
+            if (table.isExcusedFromCounts() || isReplaced) {
+                continue;
+            } else if (lacking > 0 && snapshot.isPresent() && snapshots.isComplete(snapshot.get())) {
+                // The connector has started over, and will never send the rest.
+                return beginSnapshot(snapshot.get());
+            } else if (lacking > 0 && !table.changes().isOvertaken()) {
+                awaited = Optional.of("transaction %s waits for %d of its changes in %s"
+                        .formatted(end.transaction(), lacking, table.topic().name()));
+                return Step.NEEDS_A_ROUND;
+            } else if (lacking > 0 || table.changes().isMisnumbered(end)) {
+                table.spoil(Halt.stopped("topic %s does not have the changes that the end of transaction %s counts; %s"
+                        .formatted(table.topic().name(), end.transaction(), OriginTable.TAKE_A_SNAPSHOT)));
+            }
+        }
+        awaited = Optional.empty();
+        ends.pass(isCounted);
+        snapshots.noteSent(end.sentMillis());
+        tables.forEach(table -> table.changes().endTransaction());
+        boolean isRecent = catchingUpTo.filter(last -> end.offset() >= last).isPresent();
+        endTransaction(isCounted && (isRecent || catchingUpTo.isEmpty()));
+        if (isRecent) {
+            tables.forEach(OriginTable::passPosition);
+        }
+        return Step.MADE;
+    }
+
+    /** Nothing of this round is left, but changes whose transactions have not ended. */
+    private Step rest() {
+        awaited = tables.stream()
+                .filter(table -> table.changes().first(_ -> true).isPresent())
+                .findFirst()
+                .map(table -> "changes in %s wait for their transaction's end in %s"
+                        .formatted(table.topic().name(), transactionTopic()));
+        if (catchingUpTo.isPresent()
+                && !snapshots.hasBegun()
+                && tables.stream().allMatch(OriginTable::hasItsBeginning)) {
+            if (!isOver(() -> isFinishedElsewhere(_ -> true))) {
+                awaited = Optional.of("it waits for the connector's first snapshot or transaction");
+                return Step.NEEDS_A_ROUND;
+            }
+            snapshots.noteBegun();
+        }
+        // The rows at a position that has only offsets may be a part of the transaction that is awaited.
+        endTransaction(!adopts || catchingUpTo.isEmpty() || awaited.isEmpty());
+        return Step.NEEDS_A_ROUND;
+    }
+
+    private Optional<Change> nextSnapshot() {
+        Optional<Change> first = Optional.empty();
+        for (OriginTable table : active()) {
+            long before = first.map(Change::sentMillis).orElse(Long.MAX_VALUE);
+            Optional<Change> own =
+                    table.changes().first(change -> change.sentMillis() < before && snapshots.isNew(change));
+            first = own.isPresent() ? own : first;
+        }
+        return ahead.isPresent() ? Optional.empty() : first;
+    }
+
+    private Step beginSnapshot(Change first) {
+        if (adopts && catchingUpTo.isPresent()) {
+            throw Halt.stopped(
+                    ("the source's position has only offsets, and does not tell how much of the snapshot at %s has"
+                                    + " landed; run shunt reset-source, which reads that snapshot whole")
+                            .formatted(RowWriter.placeOf(first.record())));
+        } else if (snapshots.begin(first)) {
+            open();
+            isInSnapshot = true;
+            overInRound = Optional.empty();
+            ends.startOver();
+            tables.forEach(OriginTable::beginSnapshot);
+        }
+        return Step.MADE;
+    }
+
+    private void dropReplaced(OriginTable table) {
+        if (isInSnapshot
+                || (table.isReadAgain() && snapshots.covers(table.topic().name()))) {
+            table.changes()
+                    .dropWhile(change ->
+                            change.sentMillis() < snapshots.sentMillis() && !snapshots.isOfLastComplete(change));
+        }
+    }
+
+    private Step continueSnapshot() {
+        tables.forEach(table -> table.changes().takeWhile(snapshots::isOfLastComplete));
+        ends.dropBefore(snapshots.sentMillis());
+        if (!intake.isSettled()) {
+            return Step.NEEDS_RECORDS;
+        }
+        Optional<Change> next = nextSnapshot();
+        if (isOver(this::hasWholeSnapshot)) {
+            isInSnapshot = false;
+            awaited = Optional.empty();
+            endTransaction(catchingUpTo.isEmpty());
+            return Step.MADE;
+        } else if (overInRound.isEmpty() && next.isPresent() && snapshots.isComplete(next.get())) {
+            // The connector has failed in mid-snapshot, and has begun again.
+            return beginSnapshot(next.get());
+        }
+        awaited = Optional.of("it waits for the last row of the connector's snapshot");
+        return Step.NEEDS_A_ROUND;
+    }
+
+    private boolean hasWholeSnapshot() {
+        return tables.stream().allMatch(table -> table.share().mayBeWhole() || table.isExcusedFromCounts())
+                && (tables.stream().allMatch(table -> table.share().hasLast())
+                        || tables.stream().anyMatch(table -> table.share().hasLastOfAll())
+                        || ends.hasMore()
+                        || isFinishedElsewhere(snapshots.seen().complete()::equals));
+    }
+
+    /** Whether this has held since an earlier round. */
+    private boolean isOver(BooleanSupplier holds) {
+        if (overInRound.isEmpty() && holds.getAsBoolean()) {
+            overInRound = Optional.of(intake.round());
+            intake.hurry();
+        }
+        return overInRound.filter(round -> round < intake.round()).isPresent();
+    }
+
+    private boolean isFinishedElsewhere(Predicate<String> isTheSnapshot) {
+        if (System.nanoTime() - lookedElsewhereAt < TICK.toNanos()) {
+            return false;
+        }
+        boolean found =
+                clients.withAnotherConsumer(consumer -> LastRecords.finishedSnapshots(consumer, prefix)).stream()
+                        .anyMatch(isTheSnapshot);
+        lookedElsewhereAt = System.nanoTime();
+        return found;
+    }
+
+    private List<OriginTable> active() {
+        return ahead.isEmpty()
+                ? tables
+                : tables.stream().filter(OriginTable::isReadAgain).toList();
+    }
+
+    private static long offsetOf(Offsets.Origin origin) {
+        return origin.transactions().next().getOrDefault(0, 0L);
+    }
+
+    /** Commits the whole transactions, as nothing can be once the sink has a part of the next. */
+    private void open() {
+        commit();
+        isOpen = true;
+    }
+
+    /** If the tables may stand here, it is also where the source has caught up. */
+    private void endTransaction(boolean mayStandHere) {
+        tables.forEach(OriginTable::writeStaged);
+        if (intake.hasOpenHoles() || !mayStandHere) {
+            isOpen = true;
+            return;
+        }
+        if (catchingUpTo.isPresent()) {
+            tables.forEach(OriginTable::endCatchingUp);
+        }
+        tables.forEach(OriginTable::endTransaction);
+        sink.endTransaction();
+        markWhole();
+        isOpen = false;
+        if (catchingUpTo.isPresent()) {
+            catchingUpTo = Optional.empty();
+            commit();
+        }
+    }
+
+    private void markWhole() {
+        whole = Optional.of(new Whole(
+                tables.stream().map(table -> table.changes().place()).toList(),
+                ends.places(),
+                ends.offset(),
+                ends.commits(),
+                ends.uncounted(),
+                snapshots.seen()));
+    }
+
+    /** All before the trouble is committed, and the sink drops the rest. */
+    private void commitBeforeStopping() {
+        if (catchingUpTo.isEmpty() && whole.isPresent()) {
+            isOpen = false;
+            commit();
+        }
+    }
+
+    private void commit() {
+        if (isOpen) {
+            return;
+        }
+        Offsets offsets = offsetsAt(whole.orElseThrow());
+        if (!offsets.equals(committed) || sink.hasPending() || sink.isTimeDue()) {
+            tables.forEach(OriginTable::checkCreations);
+            intake.requireSameTopics();
+            sink.commit(offsets);
+            committed = offsets;
+        }
+        noteCommitted();
+    }
+
+    private Offsets offsetsAt(Whole moment) {
+        var topics = new TreeMap<Integer, Offsets.Topic>();
+        for (int at = 0; at < tables.size(); at++) {
+            topics.put(tables.get(at).target().id(), tables.get(at).changes().offsetsAt(moment.tables.get(at)));
+        }
+        return new Offsets(
+                topics,
+                Optional.of(new Offsets.Origin(
+                        ends.topic().offsets(moment.transactions, Optional.empty()),
+                        moment.commits,
+                        moment.uncounted,
+                        moment.snapshots)));
+    }
+
+    private void noteCommitted() {
+        var offsets = new HashMap<TopicPartition, Long>();
+        for (Offsets.Topic topic : committed.tables().values()) {
+            topic.next().forEach((number, next) -> offsets.put(new TopicPartition(topic.name(), number), next));
+        }
+        offsets.put(new TopicPartition(transactionTopic(), 0), whole.orElseThrow().read);
+        committedOffsets = offsets;
+    }
+
+    private void report() {
+        long now = System.currentTimeMillis();
+        Map<TopicPartition, Long> last = intake.ends();
+        sink.noteEnd(now, () -> catchingUpTo.isEmpty() && lag(last) == 0);
+        String absent = tables.stream()
+                .map(OriginTable::topic)
+                .filter(topic -> topic.all().isEmpty())
+                .map(TopicLanes::name)
+                .sorted()
+                .collect(Collectors.joining(", "));
+        sink.report(
+                catchingUpTo.isPresent() || isInSnapshot ? State.COPYING : State.STREAMING,
+                awaited.orElse(last.size() + " partitions") + (absent.isEmpty() ? "" : "; no topic yet: " + absent),
+                Optional.of(lag(last)));
+    }
+
+    private long lag(Map<TopicPartition, Long> last) {
+        return last.entrySet().stream()
+                .mapToLong(end -> Math.max(0, end.getValue() - committedOffsets.getOrDefault(end.getKey(), 0L)))
+                .sum();
+    }
+}

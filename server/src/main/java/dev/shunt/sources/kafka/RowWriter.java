@@ -1,0 +1,147 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Gives one topic's effects to the sink. A value that a record leaves out comes only from a row that was followed without a gap. */
+final class RowWriter {
+    /** Debezium sends an update of the key as a deletion with the first of these headers, and a creation with the second. */
+    private static final String NEW_KEY = "__debezium.newkey";
+
+    private static final String OLD_KEY = "__debezium.oldkey";
+
+    /** The row that such a deletion has removed, and the update's place in the origin's log. */
+    private record Departed(Object[] row, List<JsonNode> place) {}
+
+    private final Sink sink;
+    private final Target target;
+    private final RecordDecoder decoder;
+    private final Holes holes;
+    private final Supplier<RowIds> rowIds;
+    private Optional<Departed> departed = Optional.empty();
+
+    RowWriter(Sink sink, Target target, RecordDecoder decoder, Holes holes, Supplier<RowIds> rowIds) {
+        this.sink = sink;
+        this.target = target;
+        this.decoder = decoder;
+        this.holes = holes;
+        this.rowIds = rowIds;
+    }
+
+    static String placeOf(ConsumerRecord<?, ?> record) {
+        return "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset());
+    }
+
+    static boolean changesKey(ConsumerRecord<?, ?> creation) {
+        return creation.headers().lastHeader(OLD_KEY) != null;
+    }
+
+    /** In a table without a key, the row gets its record's place for one. */
+    Effect decode(ConsumerRecord<byte[], byte[]> record, Document value) {
+        Effect effect = decoder.decode(record.key(), value);
+        if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
+            upsert.row()[upsert.row().length - 1] = rowIds.get().of(record.partition(), record.offset());
+        }
+        return effect;
+    }
+
+    void write(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect) {
+        switch (effect) {
+            case Effect.Upsert upsert when upsert.unchanged().isEmpty() -> write(record, upsert, upsert.row());
+            case Effect.Upsert upsert -> write(record, upsert, rowBefore(record, value, upsert));
+            case Effect.Delete delete -> {
+                if (value.payload().isObject() && record.headers().lastHeader(NEW_KEY) != null) {
+                    departed = rowIfFollowed(record, delete.key()).map(row -> new Departed(row, placeInLog(value)));
+                }
+                sink.add(target.delete(delete.key()));
+            }
+            case Effect.Truncate _ -> sink.truncate(target);
+        }
+    }
+
+    /** {@code old} supplies what the record leaves out. */
+    void write(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] old) {
+        for (int column : upsert.nullOrUnchanged()) {
+            if (sink.latestRow(target, upsert.row())
+                    .filter(row -> row[column] != null)
+                    .isPresent()) {
+                throw gap(
+                        record,
+                        "Debezium sends null for an array such as %s whether it is NULL or unchanged"
+                                .formatted(target.columnNames().get(column)));
+            }
+        }
+        upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
+        sink.add(target.upsert(upsert.row()));
+    }
+
+    /** The row that an unreadable record was for, with only its key filled in. */
+    Object[] keyOfRejected(ConsumerRecord<byte[], byte[]> record) {
+        if (!target.hasRowId()) {
+            return decoder.keyOfRejected(record.key(), record.value());
+        }
+        Object[] row = target.newRow();
+        row[row.length - 1] = rowIds.get().of(record.partition(), record.offset());
+        return row;
+    }
+
+    /** Stops the source if it has no table of rejects. */
+    void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why) {
+        byte[] shown = record.value() != null ? record.value() : record.key();
+        sink.reject(placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
+        sink.markStale(target, () -> keyOfRejected(record));
+    }
+
+    static Halt gap(ConsumerRecord<?, ?> record, String why) {
+        return Halt.stopped(("the record at %s may leave a large value unchanged, but %s; set REPLICA IDENTITY FULL for"
+                        + " the origin's table, have the connector take a new snapshot, and run shunt reset-source")
+                .formatted(placeOf(record), why));
+    }
+
+    private Object[] rowBefore(ConsumerRecord<byte[], byte[]> record, Document value, Effect.Upsert upsert) {
+        if (!changesKey(record)) {
+            return followedRow(record, upsert.row());
+        }
+        return departed.filter(old -> old.place.equals(placeInLog(value)))
+                .orElseThrow(() -> gap(record, "it gives a row another key, and that row is not at hand"))
+                .row;
+    }
+
+    private Object[] followedRow(ConsumerRecord<byte[], byte[]> record, Object[] key) {
+        if (holes.mayHideOneBefore(record)) {
+            throw gap(record, "a change that was compacted unread may have set it");
+        }
+        try {
+            return sink.current(target, key);
+        } catch (Unreadable why) {
+            if (sink.hasStaleRows(target) && !sink.hadLostRecords(target)) {
+                // It follows the row's last change to the rejects.
+                throw why;
+            }
+            throw gap(record, "the source has not followed that row without a gap");
+        }
+    }
+
+    private Optional<Object[]> rowIfFollowed(ConsumerRecord<byte[], byte[]> record, Object[] key) {
+        try {
+            return holes.mayHideOneBefore(record) ? Optional.empty() : Optional.of(sink.current(target, key));
+        } catch (Unreadable _) {
+            // The creation may not need it.
+            return Optional.empty();
+        }
+    }
+
+    private static List<JsonNode> placeInLog(Document change) {
+        JsonNode source = change.payload().path("source");
+        return List.of(source.path("lsn"), source.path("pos"), source.path("row"));
+    }
+}
