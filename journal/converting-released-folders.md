@@ -35,6 +35,8 @@ That is a promise as in Paxos. A node that has made it stays with its attempt un
 - **An empty ledger could count as "no import".** A node with an empty disk that won the first election would then have told all others to delete their old files. They wait for the step itself.
 - **All views could be one group.** A view that had failed would fail again, and take the group down. It now gets a group of its own. If it is computed from other views' stores that does not help, as
   a rebuild takes in all below them, so such a cluster is refused until the view is mended or dropped.
+- **A founding that an ordinary node shows would be final.** An empty stand-in shows one as soon as it joins, and kept an attempt alive that the old release had overtaken.
+- **Only clients would have to be held back.** Large loads wait for a queued rebuild, which waited for the import. The fixtures were too small to show it.
 - **Nodes could ask each other over the cluster's transport.** Those of different foundings do not talk. A visitor's transport, which only dials, is admitted by all.
 - **The new data could move into place when the import ends.** The running node has its paths open, so it moves at the next start.
 

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -77,7 +78,7 @@ public final class Ledger implements LogApplier {
     private Import.Stage importStage = Import.Stage.AWAITED;
 
     /** Not part of the replicated state. */
-    private boolean expectsImport;
+    private BooleanSupplier expectsImport = () -> false;
 
     private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
@@ -95,14 +96,15 @@ public final class Ledger implements LogApplier {
         return state;
     }
 
-    /** For a node of a cluster that begins with an {@link Import}, which its log may not show yet. */
-    public synchronized void expectImport() {
-        expectsImport = true;
+    /** The test says whether the cluster begins with an {@link Import}, which its log may not show yet. */
+    public synchronized void expectImportIf(BooleanSupplier test) {
+        expectsImport = test;
     }
 
     /** A cluster that has no import counts as one in which it is over. */
     public synchronized boolean hasReached(Import.Stage stage) {
-        return importStage.compareTo(stage) >= 0 || (importStage == Import.Stage.AWAITED && !expectsImport);
+        return importStage.compareTo(stage) >= 0
+                || (importStage == Import.Stage.AWAITED && !expectsImport.getAsBoolean());
     }
 
     public synchronized Import.Progress importProgress() {

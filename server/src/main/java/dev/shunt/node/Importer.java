@@ -15,6 +15,9 @@ public interface Importer {
     /** Empty if the node can start on the folder as it now is. It may wait for other nodes. The caller holds the lock. */
     Optional<Start> prepare(NodeSettings settings) throws IOException;
 
+    /** Whether the cluster of this founding began with an import. A node may join it with an empty folder, and at any stage. */
+    boolean hasFounded(Founding founding);
+
     /**
      * The node keeps its data in {@link NodeFolder#staging}.
      *

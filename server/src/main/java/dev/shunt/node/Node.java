@@ -69,7 +69,7 @@ public final class Node {
         Founding founding = imported.isPresent() ? imported.get().founding() : folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
-            start(settings, folder, founding, imported).join();
+            start(settings, folder, founding, importer, imported).join();
         } finally {
             Reference.reachabilityFence(lock);
         }
@@ -79,7 +79,11 @@ public final class Node {
 
     /** The future completes when the node has been removed from the cluster. */
     private static CompletableFuture<Void> start(
-            NodeSettings settings, NodeFolder folder, Founding founding, Optional<Importer.Start> imported)
+            NodeSettings settings,
+            NodeFolder folder,
+            Founding founding,
+            Importer importer,
+            Optional<Importer.Start> imported)
             throws IOException {
         ClusterShape shape = settings.founding();
         MemoryBudget memory = MemoryBudget.ofThisProcess();
@@ -175,10 +179,8 @@ public final class Node {
                 folder,
                 new ThreadLoop("users"),
                 settings.allowVouch() || settings.allowFirstPassword());
-        imported.ifPresent(start -> {
-            coordinator.ledger().expectImport();
-            start.work().accept(transport, gateway);
-        });
+        coordinator.ledger().expectImportIf(() -> importer.hasFounded(discovery.own()));
+        imported.ifPresent(start -> start.work().accept(transport, gateway));
         transport.start();
         imported.ifPresentOrElse(
                 start -> log.start(start.beginsLog()),

@@ -2,7 +2,9 @@ package dev.shunt.upgrade;
 
 import dev.shunt.node.Importer;
 import dev.shunt.node.NodeSettings;
+import dev.shunt.transport.Founding;
 import dev.shunt.upgrade.ConvertingFolder.Note;
+import dev.shunt.upgrade.agree.Attempt;
 import dev.shunt.upgrade.agree.Provenance;
 import dev.shunt.upgrade.agree.Stage;
 import dev.shunt.upgrade.released.FolderSummary;
@@ -42,6 +44,11 @@ public final class Conversion implements Importer {
             folder.deleteScratch();
             throw new IOException(Participant.refusalOf(settings, refusal), refusal);
         }
+    }
+
+    @Override
+    public boolean hasFounded(Founding founding) {
+        return Attempt.behind(founding).isPresent();
     }
 
     /** Empty for any folder but one with a released build's data. The node judges those. */

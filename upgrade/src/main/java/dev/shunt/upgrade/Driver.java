@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -117,19 +116,18 @@ final class Driver {
                         .formatted(file.name().load(), file.name().number()));
     }
 
+    /** Only if that lets the import end, and never a node with a longer log, which the old release may yet need. */
     private void fence(Headcount headcount) throws IOException {
-        var fenced = new TreeSet<NodeId>();
-        for (NodeId node : membersIn(headcount)) {
-            transport
-                    .call(node, ConversionCalls.FENCE, new Fence(recognised.contains(node)))
-                    .join();
-            if (headcount.standings().get(node).canConfirm(attempt)) {
-                fenced.add(node);
-            }
-        }
-        if (!attempt.voters().hasMajorityIn(fenced)) {
+        if (!attempt.voters().hasMajorityIn(headcount.those(node -> node.canConfirm(attempt)))) {
             throw new IOException("most of the old voters %s must start"
                     .formatted(attempt.voters().all()));
+        }
+        for (NodeId node : membersIn(headcount)) {
+            if (!headcount.standings().get(node).isBeyond(attempt)) {
+                transport
+                        .call(node, ConversionCalls.FENCE, new Fence(recognised.contains(node)))
+                        .join();
+            }
         }
     }
 

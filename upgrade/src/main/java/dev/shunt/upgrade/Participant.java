@@ -177,10 +177,10 @@ final class Participant {
             if (progress.isPresent() && progress.get().getValue().stage() == Import.Stage.OVER) {
                 break;
             }
-            if (headcount.decide(false) instanceof Decision.Start start
-                    && !start.attempt().isSameAs(attempt)) {
-                throw new Unconvertible(
-                        "the other nodes are converting a longer log. Start this node again to join them");
+            if (headcount.isOvertaken(attempt)
+                    || (headcount.decide(false) instanceof Decision.Start start
+                            && !start.attempt().isSameAs(attempt))) {
+                throw new Unconvertible("the other nodes have a longer log. Start this node again to join them");
             }
             Optional<NodeId> driving = headcount.driverOf(attempt);
             if (progress.isEmpty()) {

@@ -20,11 +20,14 @@ public record Attempt(LogPosition from, VoterSet voters, Provenance provenance) 
     private static final Pattern TOKEN = Pattern.compile("from-(\\d+)\\.(-?\\d+)-(graph|token)-(.*)");
 
     /** The inverse of {@link #founding}. Empty for a cluster that was founded by this release. */
-    static Optional<Attempt> behind(Founding.Known founding) {
+    public static Optional<Attempt> behind(Founding founding) {
+        if (!(founding instanceof Founding.Known known)) {
+            return Optional.empty();
+        }
         Optional<LogPosition> from = Optional.empty();
         Optional<String> graph = Optional.empty();
         var tokens = new TreeSet<String>();
-        for (String token : founding.tokens()) {
+        for (String token : known.tokens()) {
             Matcher parts = TOKEN.matcher(token);
             if (!parts.matches()) {
                 return Optional.empty();

@@ -41,6 +41,10 @@ public record Headcount(
                                             + " the same commands. Start this node on its own folder, or on an empty one")
                                     .formatted(foreign()));
         }
+        if (patient && !absent().isEmpty() && attemptsOfOthers().findAny().isPresent()) {
+            // They may show that the old release has run since.
+            return new Decision.Wait(absent().toString());
+        }
         return settled()
                 .<Decision>map(attempt -> new Decision.Start(attempt, true))
                 .or(() -> underWay()
@@ -55,6 +59,16 @@ public record Headcount(
                 .findFirst();
     }
 
+    /** Whether most voters of some longer log have one too. The old release has then run since, and the attempt never ended. */
+    public boolean isOvertaken(Attempt attempt) {
+        SortedSet<NodeId> beyond = beyond(attempt);
+        return beyond.stream().anyMatch(node -> logOf(node).voters().hasMajorityIn(beyond));
+    }
+
+    private SortedSet<NodeId> beyond(Attempt attempt) {
+        return those(node -> node.provenance().sharesLogWith(attempt.provenance()) && node.isBeyond(attempt));
+    }
+
     public SortedSet<NodeId> absent() {
         var absent = new TreeSet<>(nodes);
         absent.removeAll(standings.keySet());
@@ -67,7 +81,7 @@ public record Headcount(
         return those(node -> node.provenance().to(provenance) != Kinship.FOREIGN);
     }
 
-    private SortedSet<NodeId> those(Predicate<Standing> test) {
+    public SortedSet<NodeId> those(Predicate<Standing> test) {
         return standings.entrySet().stream()
                 .filter(node -> test.test(node.getValue()))
                 .map(Map.Entry::getKey)
@@ -107,14 +121,14 @@ public record Headcount(
 
     /** One that has ended, or that a node without old files has become part of. */
     private Optional<Attempt> settled() {
-        return Stream.concat(
-                        attemptsFrom(Stage.OVER),
-                        others.values().stream()
-                                .flatMap(founding -> founding instanceof Founding.Known known
-                                        ? Attempt.behind(known).stream()
-                                        : Stream.empty())
-                                .filter(attempt -> !isForeign(attempt.provenance())))
+        return Stream.concat(attemptsFrom(Stage.OVER), attemptsOfOthers().filter(attempt -> !isOvertaken(attempt)))
                 .max(Comparator.comparing(Attempt::from));
+    }
+
+    private Stream<Attempt> attemptsOfOthers() {
+        return others.values().stream()
+                .flatMap(founding -> Attempt.behind(founding).stream())
+                .filter(attempt -> !isForeign(attempt.provenance()));
     }
 
     private Optional<Attempt> underWay() {
@@ -138,7 +152,7 @@ public record Headcount(
     /** If not, the old release has run since. */
     private boolean canEnd(Attempt attempt) {
         SortedSet<NodeId> left = attempt.voters().all();
-        left.removeAll(those(node -> node.provenance().sharesLogWith(attempt.provenance()) && node.isBeyond(attempt)));
+        left.removeAll(beyond(attempt));
         return attempt.voters().hasMajorityIn(left);
     }
 

@@ -107,6 +107,14 @@ class HeadcountTest {
     }
 
     @Test
+    void aStandInDoesNotKeepAnAttemptThatTheOldReleaseHasOvertaken() {
+        logs(20, 20);
+        others.put(new NodeId(2), from(10).founding());
+
+        assertThat(decide(0)).isEqualTo(new Decision.Propose(from(20)));
+    }
+
+    @Test
     void aTwinsFolderIsRefusedHoweverLongItsLog() {
         logs(10, 10);
         put(2, THEIRS, 99);
