@@ -948,3 +948,18 @@ This is after the last fix. They ran together with `--seed 552817`, beside the f
 
 `.ci/run` failed at f30c1b4c, in `MembershipIT`, for [a bug that is now fixed](bug-look-kept-a-node-from-starting.md). It passed at ff24bfe4.
 Still not run: the referee on `larkspur` with faults, a second new seed of its failovers at the full rate, and the whole list on a quiet machine after the last fixes.
+
+## 2027-01-08: `upgrade`, rewritten for the upgrade that stops the cluster
+Three runs, each on four cores of a busy machine. None had a wrong answer or a lost write.
+
+| From | Seed | Transactions | Reads | Result |
+|---|--:|--:|--:|---|
+| `3e0d3305` | 11 | 1,236 | 2,355 | **P6 broken**, by the judge's rule: the hold was built again after the conversion |
+| `40f579d` | 12 | 3,991 | 10,536 | **P2, P5, P34, P41, P50 and P55 broken:** the conversion never ended |
+| `40f579d`, after the fix | 12 | 1,449 | 2,608 | Held |
+
+The first is what the conversion is meant to do, so the judge now counts only the backfills that finish after it has begun. That changes a test, and nobody else has reviewed it.
+
+The second was a deadlock. A queued rebuild, or a queued change with a budget, keeps new large loads out until its turn. The import writes large loads, and
+the queue waits for the import. Our first guess was that any hold would do it, and a hold alone converted well: a migration that had begun loses its budget when
+it is queued again. An unfinished rebuild over 400,000 rows showed it on one node. The fixtures are too small for a large load; `LedgerTest` has the case.

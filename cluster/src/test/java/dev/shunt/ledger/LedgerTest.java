@@ -248,7 +248,7 @@ class LedgerTest {
         apply(TERM, new Step.Requeue(2, "it begins again", 0));
         assertThat(ledger.hasMigrationWaitingForLoads()).isTrue();
 
-        ledger.expectImport();
+        ledger.expectImportIf(() -> true);
 
         assertThat(ledger.hasMigrationWaitingForLoads()).isFalse();
     }
