@@ -233,6 +233,7 @@ final class Coordinator {
                 queue.review();
             }
             rebuilds.review(generations.isServing());
+            replanning.review(generations.isServing());
         }
         fallback.review();
         retention.review();
