@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunt.admin.SourceApi;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.ReleaseFixture;
 import dev.shunt.testing.TableChecksum;
@@ -105,6 +108,11 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
 
     /** Retracts every row that the release stored. Any that was computed otherwise then would stay behind. */
     void viewsFollowDeletions() throws SQLException {
+        // Only a source may write to its tables, until it is forgotten.
+        try (var admin = new AdminClient(ClusterUrl.parse(cluster.url()))) {
+            admin.declareSources(new SourceApi.DeclareSources(Map.of(), false));
+            admin.status().sources().forEach(source -> admin.resetSource(source.name()));
+        }
         try (Connection connection = cluster.connect(0)) {
             for (String table : expected.tables().keySet()) {
                 execute(connection, "DELETE FROM " + table);
