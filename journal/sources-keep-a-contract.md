@@ -26,9 +26,11 @@ change of verdict fences the running reader as any change of the record does, so
   for times: `timestamp(3)` comes in milliseconds and `timestamp` in microseconds, in one row.
 - A connector that has failed leaves its topics quiet, which looked fresh. Its idle time now counts as lag.
 
-**What is left.** Debezium sends NULL for a `NUMERIC` that is `NaN`, and `{NULL,NULL}` for `{{1,2},{3,4}}`. `event.converting.failure.handling.mode=fail` stops the connector at the first
-and not at the second, and also at any update that leaves a large `float8[]` alone. `decimal.handling.mode=string` sends `NAN`, which stops only the source.
-Records that were written before a connector was mended are read as they are.
+**Values that it cannot convert.** Debezium sends NULL for a `NUMERIC` that is `NaN`, and `{NULL,NULL}` for `{{1,2},{3,4}}`. We tried `event.converting.failure.handling.mode=fail`: it stops the whole connector at the first
+and not at the second, and also at any update that leaves a large `float8[]` alone. `decimal.handling.mode=string` sends `NAN`, which stops only the source, so that is demanded where a decimal may be NULL.
+A record that looks like either loss is unreadable, which also catches those from before the connector was mended. **The cost:** so is an array that really has only NULLs.
+
+**What is left.** A default in place of NULL, or a skipped `TRUNCATE`, from before a connector was mended shows in no record.
 
 ## Clients' writes
 | Where to refuse | Why not, or why |

@@ -21,10 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a source demands of a real connector of Debezium's. Each test has a table and a connector of one name. */
 class ConnectorIT {
-    private static final String GRAPH = """
+    private static final String GRAPH = SourceRig.REJECTS + """
             CREATE TABLE defaults (id INT PRIMARY KEY, n INT DEFAULT 5);
             CREATE TABLE late (id INT PRIMARY KEY, n INT);
             CREATE TABLE killed (id INT PRIMARY KEY, n INT);
+            CREATE TABLE odd (id INT PRIMARY KEY, grid INT[], ratio FLOAT8, term INTERVAL);
             """;
 
     @TempDir
@@ -128,6 +129,27 @@ class ConnectorIT {
         origin.execute("INSERT INTO killed VALUES (2, 2)");
         connect.start();
         rig.awaitSame(origin, "TABLE killed ORDER BY 1");
+    }
+
+    @Test
+    void whatDebeziumSendsInPlaceOfAValueIsNotTakenForIt() {
+        connector = "odd";
+        origin.execute("ALTER TABLE odd ALTER ratio TYPE NUMERIC; INSERT INTO odd VALUES (1, NULL, 1, '1 month')");
+        connect.connect(connector, origin, Map.of("interval.handling.mode", "numeric"));
+        connect.awaitStreaming(connector, origin);
+        connect.stop(connector);
+        connect.connect(connector, origin, Map.of());
+        connect.resume(connector);
+        origin.execute(
+                "INSERT INTO odd VALUES (2, '{{1},{2}}', 1, NULL), (3, NULL, 'NaN', NULL), (4, '{1,NULL}', 1, '1 month')");
+        rig.declare(Map.of("source", connect.source(connector, Optional.of("rejects"), "odd")));
+
+        rig.awaitRows("SELECT id, grid, term FROM odd", "4 {1,NULL} 1 mon");
+        rig.awaitRows(
+                "SELECT split_part(reason, ':', 1) FROM rejects ORDER BY 1",
+                "column grid",
+                "column ratio",
+                "column term");
     }
 
     private LocalCluster.Result run(String setting, String command, String... flags) throws IOException {

@@ -30,11 +30,21 @@ final class OriginChecks {
     }
 
     Optional<String> refusalOf(SourceSpec spec, boolean isChanged) {
-        if (isChanged && ConnectorCheck.of(spec) instanceof ConnectorCheck.Failed(String why)) {
-            return Optional.of(why);
-        }
         try {
-            return spec.postgres().flatMap(server -> lackingColumn(spec, server, isChanged));
+            List<TableDefinition> tables = tablesOf(spec).stream()
+                    .filter(table -> isChanged
+                            || !live.table(table.name())
+                                    .map(TableDefinition::fields)
+                                    .equals(Optional.of(table.fields())))
+                    .toList();
+            if (isChanged && ConnectorCheck.of(spec, tables) instanceof ConnectorCheck.Failed(String why)) {
+                return Optional.of(why);
+            }
+            var matchers = new TreeMap<String, ColumnMatcher>();
+            tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
+            return spec.postgres()
+                    .filter(_ -> !tables.isEmpty())
+                    .flatMap(server -> PostgresReader.findLackingColumn(server, matchers));
         } catch (Halt halt) {
             return Optional.of(halt.getMessage());
         } catch (SqlException _) {
@@ -43,22 +53,18 @@ final class OriginChecks {
         }
     }
 
-    private Optional<String> lackingColumn(SourceSpec spec, SourceSpec.Postgres server, boolean isChanged) {
+    private List<TableDefinition> tablesOf(SourceSpec spec) {
         var text = new GraphText(definitions);
-        var matchers = new TreeMap<String, ColumnMatcher>();
-        spec.tables().forEach((name, origin) -> {
-            Optional<TableDefinition> before = live.table(name);
-            text.sqlOf(name)
-                    .filter(_ -> text.isTable(name))
-                    .map(sql -> new GraphReader()
-                            .read(List.of(new SourceFile(name, sql + "\n;")))
-                            .tables()
-                            .getFirst())
-                    .or(() -> before)
-                    .filter(table ->
-                            isChanged || !before.map(TableDefinition::fields).equals(Optional.of(table.fields())))
-                    .ifPresent(table -> matchers.put(origin, ColumnMatcher.of(spec, table)));
-        });
-        return matchers.isEmpty() ? Optional.empty() : PostgresReader.findLackingColumn(server, matchers);
+        return spec.tables().keySet().stream()
+                .flatMap(name -> text
+                        .sqlOf(name)
+                        .filter(_ -> text.isTable(name))
+                        .map(sql -> new GraphReader()
+                                .read(List.of(new SourceFile(name, sql + "\n;")))
+                                .tables()
+                                .getFirst())
+                        .or(() -> live.table(name))
+                        .stream())
+                .toList();
     }
 }

@@ -158,7 +158,7 @@ final class Runner {
             return;
         }
         Catalog catalog = database.recentCatalog();
-        try (var watch = ConnectorWatch.start(register, name, record);
+        try (var watch = ConnectorWatch.start(register, name, record, catalog);
                 var sink = new Sink(database, register, entry, this::show)) {
             connector = Optional.of(watch);
             sink.claim();

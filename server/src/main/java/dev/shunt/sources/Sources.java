@@ -209,13 +209,13 @@ public final class Sources implements SourceHost {
         return new SourceChanges(changes);
     }
 
-    private static Optional<SourceRecord> redeclare(
-            String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted) {
+    private Optional<SourceRecord> redeclare(String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted) {
         if (wanted.isEmpty()) {
             return record.map(SourceRecord::remove);
         }
         requireSameKind(name, record, wanted.get());
-        return Optional.of(record.map(found -> found.declare(wanted.get())).orElse(SourceRecord.of(wanted.get())));
+        return Optional.of(record.map(found -> found.declare(wanted.get()))
+                .orElse(SourceRecord.of(wanted.get(), register.version(name))));
     }
 
     private static void requireSameKind(String name, Optional<SourceRecord> record, SourceSpec wanted) {

@@ -59,6 +59,18 @@ class UndeclaredConnectorTest {
         awaitStopped();
     }
 
+    @Test
+    void itsStateIsNotShownForALaterSourceOfItsName() {
+        database.commit(new Write(List.of(), List.of(), List.of(), Optional.of(new SourceOffset("old", 1, STORED))));
+        awaitStopped();
+        sources.declare(new DeclareSources(Map.of(), false));
+        sources.reset("old");
+        sources.declare(new DeclareSources(
+                Map.of("old", Json.read(SPEC.replace("debezium", "json"), SourceSpec.class)), false));
+        assertThat(sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO))
+                .noneMatch(status -> status.detail().contains("follows = "));
+    }
+
     private void awaitStopped() {
         eventually(() -> assertThat(sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO))
                 .singleElement()

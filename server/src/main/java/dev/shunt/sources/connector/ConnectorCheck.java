@@ -1,6 +1,7 @@
 package dev.shunt.sources.connector;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.sources.sink.Halt;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +17,15 @@ public sealed interface ConnectorCheck {
     /** The connector is absent or out of reach. */
     record Unknown(String why) implements ConnectorCheck {}
 
-    /** Asks the connector, if the source names one. */
-    static ConnectorCheck of(SourceSpec spec) {
+    /** Asks the connector, if the source names one. {@code tables} are those that it is to feed. */
+    static ConnectorCheck of(SourceSpec spec, List<TableDefinition> tables) {
         Optional<String> connector = spec.kafka().flatMap(SourceSpec.Kafka::connector);
         if (connector.isEmpty()) {
             return undeclared(spec).<ConnectorCheck>map(Failed::new).orElseGet(() -> new Passed(Optional.empty()));
         }
         try {
             var settings = ConnectorSettings.of(connector.get());
-            List<String> unmet = Demands.unmetBy(settings, spec);
+            List<String> unmet = Demands.unmetBy(settings, spec, tables);
             return unmet.isEmpty()
                     ? new Passed(Optional.of(settings.forReader()))
                     : new Failed(

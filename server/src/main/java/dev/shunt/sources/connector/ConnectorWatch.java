@@ -1,11 +1,14 @@
 package dev.shunt.sources.connector;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,20 +23,24 @@ public final class ConnectorWatch implements AutoCloseable {
     private final Register register;
     private final String source;
     private final SourceSpec spec;
+    private final List<TableDefinition> tables;
     private final Thread thread;
     private volatile OptionalLong idleSinceMillis = OptionalLong.empty();
 
-    private ConnectorWatch(Register register, String source, SourceSpec spec) {
+    private ConnectorWatch(Register register, String source, SourceSpec spec, Catalog catalog) {
         this.register = register;
         this.source = source;
         this.spec = spec;
+        tables = spec.tables().keySet().stream()
+                .flatMap(name -> catalog.table(name).stream())
+                .toList();
         thread = Thread.ofVirtual().name("connector-" + source).unstarted(this::watch);
     }
 
     /** @throws Halt unless a run may begin from this record */
-    public static ConnectorWatch start(Register register, String source, SourceRecord record) {
-        var watch = new ConnectorWatch(register, source, record.spec());
-        switch (ConnectorCheck.of(record.spec())) {
+    public static ConnectorWatch start(Register register, String source, SourceRecord record, Catalog catalog) {
+        var watch = new ConnectorWatch(register, source, record.spec(), catalog);
+        switch (ConnectorCheck.of(record.spec(), watch.tables)) {
             case ConnectorCheck.Failed(String why) -> {
                 watch.note(Optional.empty());
                 throw Halt.stopped(why);
@@ -90,7 +97,7 @@ public final class ConnectorWatch implements AutoCloseable {
 
     private void checkAgain() {
         try {
-            switch (ConnectorCheck.of(spec)) {
+            switch (ConnectorCheck.of(spec, tables)) {
                 case ConnectorCheck.Passed(Optional<Map<String, String>> settings) -> note(settings);
                 case ConnectorCheck.Failed _ -> note(Optional.empty());
                 case ConnectorCheck.Unknown _ -> {}

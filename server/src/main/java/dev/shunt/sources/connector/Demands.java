@@ -1,6 +1,8 @@
 package dev.shunt.sources.connector;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +27,7 @@ final class Demands {
             // The worker's own converter cannot be seen, and the next two count only if the connector names one.
             set("value.converter", "org.apache.kafka.connect.json.JsonConverter", "JsonConverter"),
             set("value.converter.replace.null.with.default", "false"),
-            keep("decimal.handling.mode", "precise", "string"),
+            keep("decimal.handling.mode", "string", "precise"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
             keep("snapshot.mode", "initial", "always", "when_needed"),
             keep("include.unknown.datatypes", "false"),
@@ -62,7 +64,7 @@ final class Demands {
     private Demands() {}
 
     /** What must be done to a connector that is to feed this source. It repeats none of its values. */
-    static List<String> unmetBy(ConnectorSettings settings, SourceSpec source) {
+    static List<String> unmetBy(ConnectorSettings settings, SourceSpec source, List<TableDefinition> tables) {
         String kind = settings.get("connector.class").orElse("").replaceAll(".*\\.|Connector$", "");
         boolean isPostgres = kind.equals("Postgres");
         if (!isPostgres && !kind.equals("MySql") && !kind.equals("MariaDb")) {
@@ -72,10 +74,12 @@ final class Demands {
         List<String> toSet = Stream.of(
                         OF_ALL,
                         isPostgres ? OF_POSTGRES : OF_MYSQL,
+                        isPostgres ? ofDecimals(source, tables) : List.<Demand>of(),
                         ofSchemas(source.kafka().orElseThrow()))
                 .flatMap(List::stream)
                 .filter(demand -> !demand.isMetBy(settings))
                 .map(demand -> demand.setting + "=" + demand.allowed.getFirst())
+                .distinct()
                 .toList();
         List<String> toRemove = settings.names().stream()
                 .filter(name ->
@@ -94,6 +98,21 @@ final class Demands {
                 .flatMap(topic -> whyNotFilled(topic, settings, isPostgres ? "schema" : "database").stream())
                 .forEach(unmet::add);
         return unmet;
+    }
+
+    /** A precise NaN is sent as NULL. One who declares such decimals all the same is stopped at the first NULL instead. */
+    private static List<Demand> ofDecimals(SourceSpec source, List<TableDefinition> tables) {
+        boolean mayBeNull = tables.stream()
+                .anyMatch(table -> table.columns().stream()
+                        .anyMatch(column -> column.type().kind().element() == Type.Kind.NUMERIC
+                                && !column.notNull()
+                                && !source.localColumnsOf(table.name()).contains(column.name())));
+        return mayBeNull
+                        && !source.kafka()
+                                .flatMap(SourceSpec.Kafka::decimals)
+                                .equals(Optional.of(SourceSpec.Decimals.PRECISE))
+                ? List.of(set("decimal.handling.mode", "string"))
+                : List.of();
     }
 
     /** A declaration can vouch for the decimals. It cannot for times, whose unit differs from column to column. */

@@ -27,6 +27,7 @@ final class AbsentFields {
     private final Target target;
     private final ColumnMatcher matcher;
     private final String origin;
+    private final boolean needsSchemas;
     private boolean fromBeginning;
     /** By column, the earliest row that had it, and the latest that did not. */
     private final Sight[] firstWith;
@@ -37,6 +38,12 @@ final class AbsentFields {
 
     /** @param fromBeginning whether it will be shown all that the topic has, in a first reading or one after a reset or a new column */
     AbsentFields(Target target, String topic, boolean fromBeginning) {
+        this(target, topic, fromBeginning, false);
+    }
+
+    /** @param needsSchemas whether older rows must be the origin's, so that only a schema can show that a new column has no default */
+    AbsentFields(Target target, String topic, boolean fromBeginning, boolean needsSchemas) {
+        this.needsSchemas = needsSchemas;
         this.target = target;
         this.fromBeginning = fromBeginning;
         matcher = target.matcher();
@@ -105,7 +112,7 @@ final class AbsentFields {
         for (int column = 0; column < firstWith.length; column++) {
             String field = match.field(column);
             if (field != null && (firstWith[column] == null || sight.isBefore(firstWith[column]))) {
-                firstWith[column] = new Sight(millis, sight.order, sight.fields, hasDefault(schema, field));
+                firstWith[column] = new Sight(millis, sight.order, sight.fields, mayHaveDefault(schema, field));
             } else if (field == null
                     && !matcher.isLocal(column)
                     && (lastWithout[column] == null || lastWithout[column].isBefore(sight))) {
@@ -115,12 +122,13 @@ final class AbsentFields {
         return match;
     }
 
-    private static boolean hasDefault(JsonNode struct, String name) {
-        return struct.path("fields")
-                .valueStream()
-                .anyMatch(field -> name.equals(field.path("field").textValue())
-                        && (field.hasNonNull("default")
-                                || !field.path("optional").asBoolean(true)));
+    private boolean mayHaveDefault(JsonNode struct, String name) {
+        return (needsSchemas && !struct.isObject())
+                || struct.path("fields")
+                        .valueStream()
+                        .anyMatch(field -> name.equals(field.path("field").textValue())
+                                && (field.hasNonNull("default")
+                                        || !field.path("optional").asBoolean(true)));
     }
 
     private Optional<Integer> firstDoubt() {
@@ -144,7 +152,7 @@ final class AbsentFields {
         gone.removeAll(firstWith[column].fields);
         String name = target.columnNames().get(column);
         String cause = gone.isEmpty()
-                ? "the origin added it with a default, which they do not show;"
+                ? "the origin may have added it with a default, which they do not show;"
                 : "if it was called %1$s then, declare columns.%2$s.%3$s = [\"%3$s\", \"%1$s\"]; otherwise"
                         .formatted(gone.getFirst(), target.name(), name);
         return Halt.stopped(

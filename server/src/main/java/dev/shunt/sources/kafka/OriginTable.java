@@ -57,7 +57,7 @@ final class OriginTable {
         this.holes = holes;
         this.snapshots = snapshots;
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
-        absent = new AbsentFields(target, start.name(), isReadAgain);
+        absent = new AbsentFields(target, start.name(), isReadAgain, true);
         var decoder = new RecordDecoder(spec, target, absent, false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds);
         changes = new TableChanges(

@@ -24,6 +24,7 @@ final class RecordDecoder {
     private final Target target;
     private final FieldDecoder fields;
     private final AbsentFields absent;
+    private final LostValues lost;
     private final Documents keys = new Documents();
     private final Documents values = new Documents();
     private Optional<Match> lastKey = Optional.empty();
@@ -36,6 +37,7 @@ final class RecordDecoder {
         this.hasOtherKeys = hasOtherKeys;
         debezium = spec.format() == SourceSpec.Format.DEBEZIUM;
         fields = new FieldDecoder(spec, target);
+        lost = new LostValues(spec);
     }
 
     /** Whether some record of plain JSON has had a key that was not its row's. */
@@ -75,7 +77,7 @@ final class RecordDecoder {
         if (value.payload().path("__deleted").asBoolean()) {
             return new Effect.Delete(keyIn(value));
         }
-        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), false);
+        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), false, false);
         hasOtherKeys = hasOtherKeys || (key != null && !target.hasRowId() && !names(key, upsert.row(), value.schema()));
         return upsert;
     }
@@ -90,7 +92,8 @@ final class RecordDecoder {
             case "c", "r", "u" -> {
                 long millis = value.payload().path("source").path("ts_ms").asLong();
                 Match match = absent.inWholeRow(rowIn(after), after.schema(), millis);
-                Effect.Upsert upsert = upsert(after, match, operation.equals("u") && !hasOldArrays(value));
+                Effect.Upsert upsert =
+                        upsert(after, match, operation.equals("u") && !hasOldArrays(value), lost.concern(value));
                 if (!target.hasRowId() && !names(key, upsert.row(), after.schema())) {
                     throw anotherKey(key);
                 }
@@ -115,7 +118,7 @@ final class RecordDecoder {
         return row.payload();
     }
 
-    private Effect.Upsert upsert(Document record, Match match, boolean mayLackArrays) {
+    private Effect.Upsert upsert(Document record, Match match, boolean mayLackArrays, boolean mayHaveLostValues) {
         Object[] row = target.newRow();
         if (debezium) {
             match.lacking().forEach(column -> row[column] = null);
@@ -132,6 +135,9 @@ final class RecordDecoder {
                 continue;
             } else if (mayLackArrays && field.payload().isNull() && Placeholders.isNullFor(field.schema())) {
                 nullOrUnchanged.add(column);
+            }
+            if (mayHaveLostValues) {
+                lost.requireNone(target.columns().get(column), field);
             }
             row[column] = fields.decode(column, field.payload(), field.schema());
         }

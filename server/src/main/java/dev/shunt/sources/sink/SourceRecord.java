@@ -48,8 +48,13 @@ public record SourceRecord(
     }
 
     public static SourceRecord of(SourceSpec spec) {
+        return of(spec, 0);
+    }
+
+    /** For a name that may have been used before: {@code revision} must be higher than any that it had then. */
+    public static SourceRecord of(SourceSpec spec, long revision) {
         return new SourceRecord(
-                0,
+                revision,
                 spec,
                 false,
                 Optional.empty(),

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +34,7 @@ class ConnectorCheckTest {
     @TempDir
     private Path folder;
 
+    private String table = "CREATE TABLE orders (id NUMERIC PRIMARY KEY, total NUMERIC NOT NULL);";
     private final Map<String, String> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
 
     @ParameterizedTest
@@ -38,7 +42,7 @@ class ConnectorCheckTest {
             skipped.operations=                               | set skipped.operations=none.
             skipped.operations=t                              | set skipped.operations=none.
             value.converter.schemas.enable=false              | set value.converter.schemas.enable=true.
-            decimal.handling.mode=double                      | set decimal.handling.mode=precise.
+            decimal.handling.mode=double                      | set decimal.handling.mode=string.
             snapshot.mode=no_data                             | set snapshot.mode=initial.
             errors.tolerance=sesame                           | set errors.tolerance=none.
             transforms=flat                                   | remove transforms.
@@ -84,6 +88,14 @@ class ConnectorCheckTest {
     }
 
     @Test
+    void decimalsThatMayBeNullMustComeAsStrings() throws IOException {
+        table = table.replace(" NOT NULL", "");
+        assertThat(check("c.properties", FAITHFUL).toString()).contains("set decimal.handling.mode=string.");
+        assertThat(check("c.properties", FAITHFUL + "decimal.handling.mode=string"))
+                .isInstanceOf(ConnectorCheck.Passed.class);
+    }
+
+    @Test
     void aFileThatCannotBeParsedIsNotQuoted() throws IOException {
         assertThat(check("c.json", "{\"database.password\": sesame}"))
                 .isInstanceOfSatisfying(
@@ -94,8 +106,12 @@ class ConnectorCheckTest {
 
     private ConnectorCheck check(String file, String text) throws IOException {
         kafka.put("connector", Files.writeString(folder.resolve(file), text).toString());
-        return ConnectorCheck.of(Json.read(
-                Json.write(Map.of("tables", Map.of("orders", "shop.eu.public.orders"), "kafka", kafka)),
-                SourceSpec.class));
+        return ConnectorCheck.of(
+                Json.read(
+                        Json.write(Map.of("tables", Map.of("orders", "shop.eu.public.orders"), "kafka", kafka)),
+                        SourceSpec.class),
+                new GraphReader()
+                        .read(List.of(new SourceFile("orders.sql", table)))
+                        .tables());
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.admin.Json;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.sources.sink.Target;
@@ -46,6 +47,14 @@ class AbsentFieldsTest {
         absent.forgetRows();
         whole("{'id': 1, 'v': 5}", DEFAULTED, 3);
         assertThat(absent.isSettled()).isTrue();
+    }
+
+    @Test
+    void withoutSchemasAnyNewColumnMayHaveHadOne() {
+        var strict = new AbsentFields(target, "orders", true, true);
+        strict.inWholeRow(json("{'id': 1}"), MissingNode.getInstance(), 1);
+        strict.inWholeRow(json("{'id': 2, 'v': 2}"), MissingNode.getInstance(), 2);
+        assertThatThrownBy(strict::requireSettled).hasMessageContaining("added it with a default");
     }
 
     @Test

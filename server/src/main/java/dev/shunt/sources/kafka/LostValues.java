@@ -1,0 +1,50 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.Type;
+import java.util.Optional;
+import java.util.Set;
+
+/** Knows what Debezium's PostgreSQL connector sends in place of a value that it cannot convert, or did under settings that it once had. */
+record LostValues(SourceSpec.Kafka spec) {
+    private static final Set<String> PRECISE =
+            Set.of("org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal");
+
+    /** Whether this change's values are to be the origin's, and come from PostgreSQL. */
+    boolean concern(Document change) {
+        return !spec.followsOnlyTopics()
+                && change.payload().path("source").path("connector").asText().equals("postgresql");
+    }
+
+    void requireNone(ColumnDefinition column, Document field) {
+        find(column.type(), field.payload(), field.schema()).ifPresent(why -> {
+            throw new Unreadable(column, why + ", and have the connector take a new snapshot");
+        });
+    }
+
+    private Optional<String> find(Type type, JsonNode value, JsonNode schema) {
+        String name = (schema.has("items") ? schema.get("items") : schema)
+                .path("name")
+                .asText();
+        if (value.isArray() && !value.isEmpty() && value.valueStream().allMatch(JsonNode::isNull)) {
+            return Optional.of("it has only NULLs, which is how Debezium sends an array of several dimensions; make the"
+                    + " column local, or change such arrays at the origin, as to JSONB");
+        } else if ((value.isNull() || (value.isArray() && value.valueStream().anyMatch(JsonNode::isNull)))
+                && (schema.isObject() ? PRECISE.contains(name) : isDeclaredPrecise(type))) {
+            return Optional.of(
+                    "it is NULL or NaN, which a precise decimal does not tell apart; set decimal.handling.mode=string");
+        } else if (!value.isNull() && name.equals("io.debezium.time.MicroDuration")) {
+            return Optional.of("its months and days have become microseconds; set interval.handling.mode=string");
+        }
+        return Optional.empty();
+    }
+
+    private boolean isDeclaredPrecise(Type type) {
+        return type.kind().element() == Type.Kind.NUMERIC
+                && spec.decimals().equals(Optional.of(SourceSpec.Decimals.PRECISE));
+    }
+}
