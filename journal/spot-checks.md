@@ -1,0 +1,55 @@
+# Views that a rehearsal does not reach are compared on real keys
+
+**Problem.** A [rehearsal](rehearsal.md) says nothing of a view that stays empty on its made-up rows, as one behind
+`HAVING count(*) > 1000000` does, or that it has no time for. It counted those views, and nothing read the count. So a wrong plan for one
+went live, and `plan` did not say that it was untested. On `parcels` and Larkspur 4 to 6 changes each leave one to three such views.
+
+## Options
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| `verify --sample` after the swap | The wrong rows are live meanwhile. And its shards scan every row, so the cost grows with the tables |
+| Rehearse on sampled real rows | It would run wholly beside the build. But a sample has no huge group, and its joins find few partners |
+| Evaluate the SQL during the build, and look the keys up afterwards | The two sides stand at different points, so every busy key differs and is done again. A changed view's inputs are not built yet either |
+| Bound only the time, and let the shards filter | The verdict would depend on the machine's load, and over large tables each check would take its whole limit |
+| **Compare at one point once the state is built, within a number of rows** | Chosen |
+
+The new state can be read from the first epoch after its backfills, and the swap then still waits for a checkpoint. The check starts at
+that epoch. So it runs beside the build's last step only, and what it takes beyond that step is added to the time to live.
+
+- Filters travel as a column, and are applied on the coordinator. Otherwise a shard could scan a billion rows to send none.
+- Keys come from the view and from the plain evaluation. With the view's alone, a plan that loses every row would pass.
+- A difference counts only if no order has ties and twelve shuffles of the inputs agree, as in a rehearsal.
+- A pass is not logged. A new coordinator checks again, which is cheaper than a log entry for every migration.
+
+## What it costs
+`shunt bench --rows 200000 --rate 1000` on one node with three shards. The node, the traffic and the command shared three cores of a
+32-core machine at a load of about 50. Two runs of each build, taking turns, with seeds 1 and 2. Seconds from `apply` to live:
+
+| Change | Before | After | The check, by its own log |
+|---|--:|--:|--:|
+| `parcels` 01 and 03, metadata, nothing to check | 1.63, 1.33; 1.19, 1.37 | 1.86, 1.66; 1.45, 1.96 | none |
+| `parcels` 07, metadata, one view | 1.33, 1.05 | 1.59, 1.68 | 0.21, 0.15 |
+| `parcels` 04 | 3.49, 3.58 | 2.86, 3.13 | 0.19, 0.14 |
+| `parcels` 05 | 4.31, 4.40 | 3.34, 5.29 | 0.05, 0.21 |
+| `parcels` 09 | 1.63, 1.61 | 3.46, 2.33 | 0.91, 0.70 |
+| `parcels` 11 | 3.95, 3.80 | 8.23, 5.68 | 0.76, 0.57 |
+| All 12 of `parcels` | 29.4, 28.2 | 39.8, 33.9 | 2.4, 1.8 |
+| Larkspur's five metadata changes, nothing to check | 8.64, 10.06 | 9.66, 11.04 | none |
+| Larkspur 05 | 2.62, 2.86 | 2.94, 3.94 | 0.68, 0.61 |
+| Larkspur 07 | 1.47, 2.15 | 2.18, 2.31 | 0.35, 0.12 |
+| Larkspur 10 | 1.35, 1.70 | 1.51, 2.09 | 0.26, 0.31 |
+| Larkspur 11 | 2.49, 3.15 | 3.04, 3.98 | 0.26, 0.66 |
+| All 14 of Larkspur | 28.2, 33.2 | 33.0, 35.5 | 1.5, 1.7 |
+
+The checks' own time is the most that they can have added to their changes: about 6% of the sum. The sums differ by more, 7 to 35%, and
+changes with no check were slower too, by 0.2 to 0.35 s. That seems to be the machine: twelve metadata edits of `parcels` with nothing to check,
+applied in turns to two clusters without traffic, had a median of 0.68 s with both builds. The builds' figures still want a quiet machine. No run had a false alarm.
+
+**Wrong guess:** that the lookups would be the cost. Timers showed less there for most views. More goes into finding the keys, 60 to 680 ms a
+view: a scan without a key makes every shard compute a first page of 128 KB, on code that is still cold.
+
+**What it misses.** A total by a column that no store is keyed by needs its whole input, and stays undecided over more than 25,000 rows. So does
+a lookup that leads to a join key with more rows than that. One of the 8 or 9 views that `parcels`' changes left was undecided, and none of Larkspur's 6.
+Bounded cost and a group of a million rows do not go together: that view is named, and only `verify` compares it.
