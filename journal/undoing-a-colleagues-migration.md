@@ -13,6 +13,7 @@ The author is the login, or without logins the name that the command sends. The 
 refusal, so it was made stricter. It counts words, where it had sets of them; an edit that only moved words counts as undone by any
 later one; and neither age nor being the first migration excuses a drop. Migrations before the author's own last edit of a definition do not count.
 
+A third text in the same place, as `n > 3` after `n > 1` became `n > 2`, was refused at first. That stopped people who edit one filter in turns, and is now only warned of.
 Creating a table that somebody dropped is let through, as it brings no row back. Holds are not: a script that holds and promotes would get round the rule.
 
 It still takes a different text for a view that a colleague has just created for an edit of that view. Only a base can tell the two apart.

@@ -149,6 +149,16 @@ class WrongRowsIT {
     }
 
     @Test
+    void applyNamesAViewThatNothingCouldCompare() {
+        String empty = GRAPH + "CREATE MATERIALIZED VIEW vast AS SELECT shop FROM by_shop WHERE n > 1000000";
+
+        assertThat(cluster.shunt("apply", cluster.graph(empty).toString(), "--yes")
+                        .out())
+                .contains("was live in", "Neither rehearsed nor compared on real keys: vast.");
+        cluster.apply(GRAPH, "--retain", "0");
+    }
+
+    @Test
     void aViewThatARowFailsIsCalledFailedUntilTheRowIsMended() throws SQLException {
         String failed = "SELECT name FROM shunt.views WHERE state = 'failed' ORDER BY 1";
         execute("INSERT INTO parts VALUES (1, 0)");

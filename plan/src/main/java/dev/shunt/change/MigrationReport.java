@@ -40,6 +40,29 @@ public record MigrationReport(
         List<Blocker> waitingFor,
         long queuedMillis,
         List<String> undoes) {
+    /** The same, with another detail. */
+    public MigrationReport saying(String words) {
+        return new MigrationReport(
+                id,
+                author,
+                phase,
+                words,
+                tables,
+                work,
+                unsavedWork,
+                estimate,
+                startedAtMillis,
+                elapsedMillis,
+                diskBytes,
+                refusedSteps,
+                hold,
+                message,
+                commit,
+                waitingFor,
+                queuedMillis,
+                undoes);
+    }
+
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public ChangeCounts counts() {
         return ChangeCounts.of(tables);

@@ -68,7 +68,7 @@ public final class Authorship {
                 .filter(migration -> migration.editOf(edit.name()).isPresent())
                 .takeWhile(migration -> !migration.author().equals(author))
                 .filter(migration -> edit.after().isEmpty()
-                        || undoes(edit, migration.editOf(edit.name()).orElseThrow()))
+                        || goesBack(edit, migration.editOf(edit.name()).orElseThrow()))
                 .findFirst();
     }
 
@@ -100,6 +100,17 @@ public final class Authorship {
         return theirs.entrySet().stream()
                 .anyMatch(word -> word.getValue() * own.getOrDefault(word.getKey(), 0) < 0
                         && word.getValue() * beyond.getOrDefault(word.getKey(), 0) < 0);
+    }
+
+    /** Undoing, short of a new edit in the same place: {@code n > 3} does not go back from {@code n > 2} to {@code n > 1}. */
+    private static boolean goesBack(DefinitionEdit edit, DefinitionEdit earlier) {
+        Map<String, Integer> own = gains(wordsOf(edit.sqlBefore()), wordsOf(edit.sqlAfter()));
+        List<String> taken = gains(wordsOf(earlier.sqlBefore()), wordsOf(earlier.sqlAfter())).entrySet().stream()
+                .filter(word -> word.getValue() < 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        return undoes(edit, earlier)
+                && (taken.isEmpty() || taken.stream().anyMatch(word -> own.getOrDefault(word, 0) > 0));
     }
 
     /** For each word whose count differs, how many more of it the second text has. */

@@ -118,7 +118,7 @@ class MergeTest {
             # Bob's condition, Ann's, and whether hers undoes his. The base has id > 100.
             id > 200            | id > 100                      | true
             id > 200            | id > 100 AND v > 0            | true
-            id > 200            | id > 300                      | true
+            id > 200            | id > 300                      | false
             id > 100 + id       | id > 100 + v                  | true
             id > 100 OR v > 100 | id > 100 OR v > 7             | true
             100 > id            | id > 100 AND v > 0            | true

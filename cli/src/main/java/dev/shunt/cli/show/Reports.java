@@ -6,6 +6,7 @@ import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.change.TableWork;
 import dev.shunt.change.Units;
@@ -56,12 +57,17 @@ public final class Reports {
                         : " and " + Words.duration(report.queuedMillis() / 1000.0) + " in the queue",
                 report.counts().inWords(),
                 classes(report.tables()),
-                report.detail().isEmpty() ? "" : " Reason: " + report.detail(),
+                detail(report),
                 report.late() ? " Late: " + String.join(", and ", report.passedBounds()) + "." : "",
                 report.refusedSteps() == 0
                         ? ""
                         : " " + report.refusedSteps() + " steps of a deposed coordinator were refused.",
                 report.work().isEmpty() ? " No row was touched." : work(report));
+    }
+
+    private static String detail(MigrationReport report) {
+        boolean isRemark = report.phase() == Phase.DONE || report.phase() == Phase.HELD;
+        return report.detail().isEmpty() ? "" : (isRemark ? " " : " Reason: ") + report.detail();
     }
 
     public static String history(List<MigrationReport> migrations) {

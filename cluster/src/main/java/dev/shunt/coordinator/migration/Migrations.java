@@ -182,6 +182,7 @@ public final class Migrations {
                 .or(() -> generations.migrations(state).stream()
                         .filter(report -> report.id() == migration)
                         .findFirst())
+                .map(spotChecks::withUndecided)
                 .orElseThrow(
                         () -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
     }

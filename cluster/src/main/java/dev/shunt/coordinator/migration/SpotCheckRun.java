@@ -46,6 +46,9 @@ record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, 
     /** They mostly wait for the shards. */
     private static final int VIEWS_AT_ONCE = 4;
 
+    /** @param difference the reason to roll back */
+    record Result(Optional<String> difference, List<String> undecided) {}
+
     /** Whether the epoch has all the new state, beside the version that was live when this began. */
     boolean canRead(Publication epoch) {
         Migration migration = running.migration();
@@ -55,8 +58,8 @@ record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, 
                         : !migration.needsFilling() || epoch.filled().contains(migration.id()));
     }
 
-    /** Blocks. Gives the reason to roll back, if there is one, and throws if the point was lost before that was known. */
-    Optional<String> findDifference() {
+    /** Blocks. Throws if the point was lost before any difference was found. */
+    Result check() {
         long start = System.nanoTime();
         List<String> names = running.migration().unrehearsed().orElseThrow();
         GraphVersion next = journal.versionAfter(running);
@@ -85,7 +88,7 @@ record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, 
                     names.size(),
                     Duration.ofNanos(System.nanoTime() - start).toMillis(),
                     undecided);
-            return difference;
+            return new Result(difference, undecided);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
@@ -9,6 +11,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.protocol.VersionReader;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +47,9 @@ public final class SpotChecks {
     private final Map<PlanId, Integer> attempts = new HashMap<>();
     private final Map<PlanId, String> differences = new HashMap<>();
 
+    /** By migration, for as long as the history has it. */
+    private final Map<Long, List<String>> undecided = new HashMap<>();
+
     public SpotChecks(LeaderTerm term, Planner planner, Optional<VersionReader> reader) {
         this.term = term;
         this.planner = planner;
@@ -55,7 +61,20 @@ public final class SpotChecks {
         return !needsCheck(running) || passed.contains(PlanId.of(running));
     }
 
+    /** Tells whoever watches a migration which views neither its rehearsal nor its check has compared. */
+    MigrationReport withUndecided(MigrationReport report) {
+        List<String> views = undecided.getOrDefault(report.id(), List.of());
+        return views.isEmpty() || (report.phase() != Phase.DONE && report.phase() != Phase.HELD)
+                ? report
+                : report.saying("Neither rehearsed nor compared on real keys: %s. shunt verify compares all rows."
+                        .formatted(String.join(", ", views)));
+    }
+
     void review(Journal journal, boolean serving) {
+        undecided
+                .keySet()
+                .removeIf(id -> journal.running(id).isEmpty()
+                        && journal.history().find(id).isEmpty());
         passed.removeIf(plan -> journal.running(plan.migration).isEmpty());
         attempts.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
         differences.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
@@ -91,14 +110,18 @@ public final class SpotChecks {
     private void start(PlanId plan, SpotCheckRun run) {
         underWay.add(plan);
         term.await(
-                CompletableFuture.supplyAsync(run::findDifference, Thread.ofVirtual()::start),
-                difference -> {
+                CompletableFuture.supplyAsync(run::check, Thread.ofVirtual()::start),
+                result -> {
                     underWay.remove(plan);
-                    difference.ifPresentOrElse(why -> differences.put(plan, why), () -> passed.add(plan));
+                    undecided.put(plan.migration, result.undecided());
+                    result.difference().ifPresentOrElse(why -> differences.put(plan, why), () -> passed.add(plan));
                 },
                 failure -> {
                     LOG.warn("could not compare the views of migration {} on real keys", plan.migration, failure);
                     if (attempts.merge(plan, 1, Integer::sum) == MOST_ATTEMPTS) {
+                        undecided.put(
+                                plan.migration,
+                                run.running().migration().unrehearsed().orElseThrow());
                         passed.add(plan);
                     }
                     term.loop().schedule(LeaderTerm.TICK, () -> underWay.remove(plan));
