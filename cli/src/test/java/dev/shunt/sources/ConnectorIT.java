@@ -25,7 +25,7 @@ class ConnectorIT {
             CREATE TABLE defaults (id INT PRIMARY KEY, n INT DEFAULT 5);
             CREATE TABLE late (id INT PRIMARY KEY, n INT);
             CREATE TABLE killed (id INT PRIMARY KEY, n INT);
-            CREATE TABLE odd (id INT PRIMARY KEY, grid INT[], ratio FLOAT8, term INTERVAL);
+            CREATE TABLE odd (id INT PRIMARY KEY, grid INT[], ratio FLOAT8, term INTERVAL, words TEXT[]);
             """;
 
     @TempDir
@@ -142,6 +142,7 @@ class ConnectorIT {
         connect.resume(connector);
         origin.execute(
                 "INSERT INTO odd VALUES (2, '{{1},{2}}', 1, NULL), (3, NULL, 'NaN', NULL), (4, '{1,NULL}', 1, '1 month')");
+        origin.execute("INSERT INTO odd (id, ratio, words) VALUES (5, 1, '{{a},{b}}')");
         rig.declare(Map.of("source", connect.source(connector, Optional.of("rejects"), "odd")));
 
         rig.awaitRows("SELECT id, grid, term FROM odd", "4 {1,NULL} 1 mon");
@@ -149,7 +150,8 @@ class ConnectorIT {
                 "SELECT split_part(reason, ':', 1) FROM rejects ORDER BY 1",
                 "column grid",
                 "column ratio",
-                "column term");
+                "column term",
+                "column words");
     }
 
     private LocalCluster.Result run(String setting, String command, String... flags) throws IOException {

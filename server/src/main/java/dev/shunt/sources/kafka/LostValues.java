@@ -8,11 +8,14 @@ import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.Type;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Knows what Debezium's PostgreSQL connector sends in place of a value that it cannot convert, or did under settings that it once had. */
 record LostValues(SourceSpec.Kafka spec) {
     private static final Set<String> PRECISE =
             Set.of("org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal");
+    /** An inner array of texts, as its toString gives it. */
+    private static final Pattern JAVA_ARRAY = Pattern.compile("\\[+L[\\w.$]+;@\\p{XDigit}+");
 
     /** Whether this change's values are to be the origin's, and come from PostgreSQL. */
     boolean concern(Document change) {
@@ -30,9 +33,10 @@ record LostValues(SourceSpec.Kafka spec) {
         String name = (schema.has("items") ? schema.get("items") : schema)
                 .path("name")
                 .asText();
-        if (value.isArray() && !value.isEmpty() && value.valueStream().allMatch(JsonNode::isNull)) {
-            return Optional.of("it has only NULLs, which is how Debezium sends an array of several dimensions; make the"
-                    + " column local, or change such arrays at the origin, as to JSONB");
+        if (value.isArray() && !value.isEmpty() && value.valueStream().allMatch(LostValues::mayBeAnArray)) {
+            return Optional.of(
+                    "it has only NULLs or names of Java arrays, which is how Debezium sends an array of several dimensions; make the"
+                            + " column local, or change such arrays at the origin, as to JSONB");
         } else if ((value.isNull() || (value.isArray() && value.valueStream().anyMatch(JsonNode::isNull)))
                 && (schema.isObject() ? PRECISE.contains(name) : isDeclaredPrecise(type))) {
             return Optional.of(
@@ -41,6 +45,12 @@ record LostValues(SourceSpec.Kafka spec) {
             return Optional.of("its months and days have become microseconds; set interval.handling.mode=string");
         }
         return Optional.empty();
+    }
+
+    private static boolean mayBeAnArray(JsonNode element) {
+        return element.isNull()
+                || (element.isTextual()
+                        && JAVA_ARRAY.matcher(element.textValue()).matches());
     }
 
     private boolean isDeclaredPrecise(Type type) {
