@@ -60,7 +60,7 @@ class ConversionCrashesIT {
                         .doesNotStartWith("format 5");
                 assertThat(old.folderOf(node).toFile().list())
                         .contains("log", "shards")
-                        .doesNotContain("import", "conversion", "conversion-scratch", "unconverted");
+                        .doesNotContain("import", "conversion", "conversion.copy", "conversion-scratch", "unconverted");
             }
         }
     }

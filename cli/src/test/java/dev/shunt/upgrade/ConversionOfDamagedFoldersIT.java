@@ -82,6 +82,15 @@ class ConversionOfDamagedFoldersIT {
     }
 
     @Test
+    void aLogThatIsDamagedOnAllNodesIsRefused() throws IOException {
+        for (int node : ALL) {
+            damageAll(old.folderOf(node).resolve("log"), "");
+        }
+
+        assertRefused(ALL, "lack a sound log; here, ");
+    }
+
+    @Test
     void damageThatOtherNodesMakeUpForLosesNothing() throws IOException {
         damageAll(old.folderOf(0).resolve("log"), "");
         damageAll(old.folderOf(0).resolve("loads"), "");

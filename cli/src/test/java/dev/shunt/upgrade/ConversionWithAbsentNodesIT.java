@@ -37,6 +37,7 @@ class ConversionWithAbsentNodesIT {
             // They then know of the conversion only by their founding.
             old.killAll();
             Files.move(old.folderOf(2), folder.resolve("stand-in"));
+            Files.writeString(old.folderOf(0).resolve("conversion"), "damaged, but it has a copy");
             Files.move(lost, old.folderOf(2));
             old.start(ALL);
 

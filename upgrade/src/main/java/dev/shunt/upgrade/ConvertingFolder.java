@@ -45,18 +45,30 @@ final class ConvertingFolder {
 
     private final NodeSettings settings;
     private final NodeFolder node;
-    private final CheckedFile noteFile;
+    private final List<CheckedFile> noteFiles;
     private volatile Optional<Note> note;
 
     ConvertingFolder(NodeSettings settings) throws IOException {
         this.settings = settings;
         node = new NodeFolder(settings.folder());
-        noteFile = new CheckedFile(node.path().resolve("conversion"));
-        note = noteFile.read().map(text -> Codec.decode(Base64.getDecoder().decode(text), Note.class));
-        if (note.isEmpty() && Files.exists(noteFile.path())) {
-            throw new IOException(
-                    noteFile.path() + " is damaged. Start this node on an empty folder, and keep this one.");
+        noteFiles = List.of(
+                new CheckedFile(node.path().resolve("conversion")),
+                new CheckedFile(node.path().resolve("conversion.copy")));
+        note = readNote();
+    }
+
+    private Optional<Note> readNote() throws IOException {
+        for (CheckedFile file : noteFiles) {
+            Optional<String> text = file.read();
+            if (text.isPresent()) {
+                return Optional.of(Codec.decode(Base64.getDecoder().decode(text.get()), Note.class));
+            }
         }
+        if (noteFiles.stream().map(CheckedFile::path).anyMatch(Files::exists)) {
+            throw new IOException(noteFiles.getFirst().path()
+                    + " and its copy are damaged. Start this node on an empty folder, and keep this one.");
+        }
+        return Optional.empty();
     }
 
     Optional<Note> note() {
@@ -147,7 +159,9 @@ final class ConvertingFolder {
             }
             delete(node.staging());
         }
-        delete(noteFile.path());
+        for (CheckedFile file : noteFiles.reversed()) {
+            delete(file.path());
+        }
     }
 
     void deleteScratch() throws IOException {
@@ -155,7 +169,9 @@ final class ConvertingFolder {
     }
 
     private void save(Note next) throws IOException {
-        noteFile.write(Base64.getEncoder().encodeToString(Codec.encode(next)));
+        for (CheckedFile file : noteFiles) {
+            file.write(Base64.getEncoder().encodeToString(Codec.encode(next)));
+        }
         note = Optional.of(next);
     }
 

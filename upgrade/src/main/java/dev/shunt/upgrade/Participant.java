@@ -55,6 +55,7 @@ final class Participant {
     private final ReleasedFolder old;
     private final Provenance provenance;
     private final Optional<Standing.Log> log;
+    private final Optional<String> damageOfLog;
     private final ClusterShape shape;
     private final OldRows rows;
     private final Canvass canvass;
@@ -73,7 +74,8 @@ final class Participant {
         this.folder = folder;
         this.old = old;
         this.provenance = provenance;
-        log.flatMap(ReleasedLog::damage).ifPresent(damage -> LOG.warn("This node's old log is not used: {}", damage));
+        damageOfLog = log.flatMap(ReleasedLog::damage);
+        damageOfLog.ifPresent(damage -> LOG.warn("This node's old log is not used: {}", damage));
         this.log = log.filter(own -> own.damage().isEmpty())
                 .map(own -> new Standing.Log(
                         new LogPosition(own.last().term(), own.last().index()),
@@ -132,7 +134,9 @@ final class Participant {
                 case Decision.Start start -> {
                     return start;
                 }
-                case Decision.Refuse(String why) -> throw new Unconvertible(why);
+                case Decision.Refuse(String why) ->
+                    throw new Unconvertible(
+                            why + damageOfLog.map("; here, "::concat).orElse(""));
                 case Decision.Wait(String what) -> await(what);
                 case Decision.Propose(Attempt attempt) -> attempt(() -> propose(attempt, headcount));
                 case Decision.Join(Attempt attempt) -> {

@@ -172,7 +172,7 @@ public record Headcount(
         if (!voters.hasMajorityIn(withLogs)) {
             // A node with an empty or foreign folder may yet be started on its own.
             return standings.keySet().containsAll(nodes) && foreign().isEmpty()
-                    ? new Decision.Refuse("most of the voters lack a sound log; only %s have one".formatted(withLogs))
+                    ? new Decision.Refuse("most of the voters lack a sound log")
                     : new Decision.Wait("most of the voters; only %s answer with a sound log".formatted(withLogs));
         }
         SortedSet<NodeId> unheard = absent();
