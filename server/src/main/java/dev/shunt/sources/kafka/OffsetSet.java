@@ -19,13 +19,6 @@ record OffsetSet(List<Long> edges) {
         return (found >= 0 ? found + 1 : -found - 1) % 2 == 1;
     }
 
-    /** Whether it has any from {@code from} on and below {@code to}. */
-    boolean meets(long from, long to) {
-        int found = Collections.binarySearch(edges, from);
-        int next = found >= 0 ? found + 1 : -found - 1;
-        return next % 2 == 1 || (next < edges.size() && edges.get(next) < to);
-    }
-
     long firstMissing() {
         return contains(0) ? edges.get(1) : 0;
     }

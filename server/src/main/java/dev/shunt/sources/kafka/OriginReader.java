@@ -11,12 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
@@ -30,8 +28,6 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class OriginReader {
     private static final Duration TICK = Duration.ofSeconds(1);
-    /** A transaction that waits for more is kept from the sink up to this size, so that those before it can be committed. */
-    private static final long MOST_STAGED_BYTES = 1 << 20;
     /** A position that has only offsets needs no more ends than the last. */
     private static final long RECENT_BOUNDARIES = 1_000;
 
@@ -41,15 +37,6 @@ final class OriginReader {
         NEEDS_A_ROUND
     }
 
-    /** The last moment at which the sink had whole transactions only. {@code read} lies after any beginning that has no end yet. */
-    private record Whole(
-            List<TableChanges.Place> tables,
-            List<OffsetAndMetadata> transactions,
-            long read,
-            LogPoints commits,
-            LogPoints uncounted,
-            Snapshots.Seen snapshots) {}
-
     private final Clients clients;
     private final Sink sink;
     private final String prefix;
@@ -57,6 +44,7 @@ final class OriginReader {
     private final List<OriginTable> tables = new ArrayList<>();
     private final Ends ends;
     private final Intake intake;
+    private final Committer committer;
     /** Whether some table has only offsets, from an earlier release or {@code follows = "topic"}. */
     private final boolean adopts;
     /** While the tables that are read again have not come up to the others, where those stand. */
@@ -69,21 +57,18 @@ final class OriginReader {
     private Optional<Long> overInRound = Optional.empty();
 
     private long lookedElsewhereAt = System.nanoTime() - TICK.toNanos();
-    /** Whether the sink has a part of a transaction. */
-    private boolean isOpen;
-
-    private Optional<Whole> whole = Optional.empty();
-    private Offsets committed;
-    private Map<TopicPartition, Long> committedOffsets = Map.of();
     private Optional<String> awaited = Optional.empty();
 
     OriginReader(SourceSpec.Kafka spec, Map<String, String> connector, Clients clients, Sink sink) {
         this.clients = clients;
         this.sink = sink;
         prefix = connector.get("topic.prefix");
-        committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
+        Offsets committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         var starts = new HashMap<Target, Optional<Offsets.Topic>>();
-        sink.record().spec().tables().forEach((name, topic) -> starts.put(sink.target(name), startOf(name, topic)));
+        sink.record()
+                .spec()
+                .tables()
+                .forEach((name, topic) -> starts.put(sink.target(name), startOf(committed, name, topic)));
         boolean goesOn = starts.values().stream().anyMatch(Optional::isPresent);
         Optional<Offsets.Origin> origin = committed
                 .origin()
@@ -113,10 +98,11 @@ final class OriginReader {
                 Stream.concat(Stream.of(ends.topic()), tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
+        committer = new Committer(sink, tables, ends, snapshots, intake, committed);
     }
 
     /** Empty if the table must be read from its topic's beginning. */
-    private Optional<Offsets.Topic> startOf(String table, String topic) {
+    private Optional<Offsets.Topic> startOf(Offsets committed, String table, String topic) {
         Target target = sink.target(table);
         Optional<Offsets.Topic> start = committed.of(target, topic);
         if (start.isEmpty()) {
@@ -154,8 +140,8 @@ final class OriginReader {
             if (adopts || tables.stream().anyMatch(OriginTable::isReadAgain)) {
                 beginCatchingUp();
             } else {
-                markWhole();
-                noteCommitted();
+                committer.markWhole();
+                committer.commit();
             }
             while (true) {
                 report();
@@ -163,17 +149,17 @@ final class OriginReader {
                 while (System.nanoTime() - start < TICK.toNanos()) {
                     work();
                 }
-                commit();
+                committer.commit();
             }
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         } catch (OffsetOutOfRangeException e) {
-            commitBeforeStopping();
+            committer.commitBeforeStopping();
             throw Halt.stopped("Kafka no longer has the offsets %s, so changes may be lost; %s"
                     .formatted(e.offsetOutOfRangePartitions(), OriginTable.TAKE_A_SNAPSHOT));
         } catch (Halt halt) {
             if (halt.state() == State.STOPPED) {
-                commitBeforeStopping();
+                committer.commitBeforeStopping();
             }
             throw halt;
         }
@@ -186,18 +172,14 @@ final class OriginReader {
                     .formatted(transactionTopic(), OriginTable.TAKE_A_SNAPSHOT));
         }
         catchingUpTo = Optional.of(end);
-        isOpen = true;
         tables.forEach(table -> table.beginCatchingUp(adopts && !table.isReadAgain()));
     }
 
     private void work() throws InterruptedException {
         Step step = intake.isSettled() ? step() : Step.NEEDS_RECORDS;
-        if (tables.stream().mapToLong(OriginTable::stagedBytes).sum() > MOST_STAGED_BYTES) {
-            open();
-            tables.forEach(OriginTable::writeStaged);
-        }
+        committer.spillIfLarge();
         if (sink.isDue() || (step == Step.NEEDS_A_ROUND && sink.hasPending())) {
-            commit();
+            committer.commit();
         }
         if (step != Step.MADE) {
             intake.fill(step == Step.NEEDS_A_ROUND);
@@ -330,7 +312,7 @@ final class OriginReader {
                                     + " landed; run shunt reset-source, which reads that snapshot whole")
                             .formatted(RowWriter.placeOf(first.record())));
         } else if (snapshots.begin(first)) {
-            open();
+            committer.open();
             isInSnapshot = true;
             overInRound = Optional.empty();
             ends.startOver();
@@ -406,91 +388,28 @@ final class OriginReader {
         return origin.transactions().next().getOrDefault(0, 0L);
     }
 
-    /** Commits the whole transactions, as nothing can be once the sink has a part of the next. */
-    private void open() {
-        commit();
-        isOpen = true;
-    }
-
     /** If the tables may stand here, it is also where the source has caught up. */
     private void endTransaction(boolean mayStandHere) {
         tables.forEach(OriginTable::writeStaged);
         if (intake.hasOpenHoles() || !mayStandHere) {
-            isOpen = true;
+            committer.keepOpen();
             return;
         }
         if (catchingUpTo.isPresent()) {
             tables.forEach(OriginTable::endCatchingUp);
         }
         tables.forEach(OriginTable::endTransaction);
-        sink.endTransaction();
-        markWhole();
-        isOpen = false;
+        committer.markWhole();
         if (catchingUpTo.isPresent()) {
             catchingUpTo = Optional.empty();
-            commit();
+            committer.commit();
         }
-    }
-
-    private void markWhole() {
-        whole = Optional.of(new Whole(
-                tables.stream().map(table -> table.changes().place()).toList(),
-                ends.places(),
-                ends.offset(),
-                ends.commits(),
-                ends.uncounted(),
-                snapshots.seen()));
-    }
-
-    /** All before the trouble is committed, and the sink drops the rest. */
-    private void commitBeforeStopping() {
-        if (catchingUpTo.isEmpty() && whole.isPresent()) {
-            isOpen = false;
-            commit();
-        }
-    }
-
-    private void commit() {
-        if (isOpen) {
-            return;
-        }
-        Offsets offsets = offsetsAt(whole.orElseThrow());
-        if (!offsets.equals(committed) || sink.hasPending() || sink.isTimeDue()) {
-            tables.forEach(OriginTable::checkCreations);
-            intake.requireSameTopics();
-            sink.commit(offsets);
-            committed = offsets;
-        }
-        noteCommitted();
-    }
-
-    private Offsets offsetsAt(Whole moment) {
-        var topics = new TreeMap<Integer, Offsets.Topic>();
-        for (int at = 0; at < tables.size(); at++) {
-            topics.put(tables.get(at).target().id(), tables.get(at).changes().offsetsAt(moment.tables.get(at)));
-        }
-        return new Offsets(
-                topics,
-                Optional.of(new Offsets.Origin(
-                        ends.topic().offsets(moment.transactions, Optional.empty()),
-                        moment.commits,
-                        moment.uncounted,
-                        moment.snapshots)));
-    }
-
-    private void noteCommitted() {
-        var offsets = new HashMap<TopicPartition, Long>();
-        for (Offsets.Topic topic : committed.tables().values()) {
-            topic.next().forEach((number, next) -> offsets.put(new TopicPartition(topic.name(), number), next));
-        }
-        offsets.put(new TopicPartition(transactionTopic(), 0), whole.orElseThrow().read);
-        committedOffsets = offsets;
     }
 
     private void report() {
         long now = System.currentTimeMillis();
         Map<TopicPartition, Long> last = intake.ends();
-        sink.noteEnd(now, () -> catchingUpTo.isEmpty() && lag(last) == 0);
+        sink.noteEnd(now, () -> catchingUpTo.isEmpty() && committer.lag(last) == 0);
         String absent = tables.stream()
                 .map(OriginTable::topic)
                 .filter(topic -> topic.all().isEmpty())
@@ -500,12 +419,6 @@ final class OriginReader {
         sink.report(
                 catchingUpTo.isPresent() || isInSnapshot ? State.COPYING : State.STREAMING,
                 awaited.orElse(last.size() + " partitions") + (absent.isEmpty() ? "" : "; no topic yet: " + absent),
-                Optional.of(lag(last)));
-    }
-
-    private long lag(Map<TopicPartition, Long> last) {
-        return last.entrySet().stream()
-                .mapToLong(end -> Math.max(0, end.getValue() - committedOffsets.getOrDefault(end.getKey(), 0L)))
-                .sum();
+                Optional.of(committer.lag(last)));
     }
 }
