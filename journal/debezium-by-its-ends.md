@@ -33,3 +33,7 @@ Read in Debezium's source, and seen in its topics for PostgreSQL 15 and MySQL.
 - Kafka's own transactions still need the batches, and so the client's inner classes (`BatchFetcher`, `Scout`). The public consumer shows neither producers nor markers. A source with a connector uses them only to tell compaction from markers.
 - After compaction has taken an unread record, a value that is left out stops the source. A search of the partition used to excuse some.
 - A first snapshot is one commit, so a failover begins it again.
+
+## Speed
+One node and a broker on four cores of a machine with a load of 76, and 300,000 written changes without schemas, half of them creations, from the declaration to the last commit:
+6.2 s and 4.6 s in transactions of two, and 2.7 s in transactions of 1,000. Each was run once, and the earlier reader was not timed on them. A transaction no longer waits a second to land.
