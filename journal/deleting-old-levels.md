@@ -16,6 +16,8 @@ goes: the first commit removed 6,110 lines and added 1,049, tests included.
 | Keep folders, with checksums from the release itself | `40f579d` computed some views wrongly, so its own answers cannot be the expected ones |
 | **Keep folders, with checksums from PostgreSQL** | Chosen: 1.8 MB for a release's folders and backup, as xz finds the three replicas alike |
 
+With the two lines changed in `Listing`, the folder of `3e0d3305` failed at the first table with a pending change: `keyless` had 19 rows, and not 18.
+
 - A kill under traffic leaves one write undecided, and the next election decides it. The checksum of that table leaves that one key out.
 - A load that no checkpoint holds needs no hook in the release: checkpoints are 5 s apart, so the maker waits for one, writes, and kills.
   `FolderAudit` then looks in the files, and refuses a folder that lacks anything.

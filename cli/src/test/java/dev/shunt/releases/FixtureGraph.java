@@ -73,7 +73,7 @@ final class FixtureGraph {
         views.put("fed", "SELECT depot, sum(price) AS total FROM scans JOIN orders USING (id) GROUP BY depot");
     }
 
-    /** What 165e749 lacked. 40f579d computed spaced, ranked and staged wrongly. */
+    /** What 165e749 lacked. 40f579d computed spaced and staged wrongly. */
     void addLaterFeatures() {
         table("later_types", """
                 id UUID PRIMARY KEY, f4 REAL, c CHAR(4), tz TIMESTAMPTZ, t TIME, ts TIMESTAMP(2), j JSON, jb JSONB, tags TEXT[],
