@@ -24,15 +24,16 @@ import org.slf4j.LoggerFactory;
  * Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone. It adds or
  * removes one at a time, and chooses anew after each.
  *
- * <p>One of three that is dead loses its vote even if no other node can take it, and gets it back when it returns. A write
- * needed both others anyway, and now each of them can restart on the word of the other alone.
+ * <p>A voter that restarts must hear from half of the voters, so a dead one is replaced within seconds. If no other node can
+ * take its vote and a bare majority is left, two of three or three of five, it loses the vote all the same until it returns.
+ * A write needed all of the living anyway, and now each of them can restart on the word of the others alone.
  */
 public final class VoterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration LONGEST_RETRY_DELAY = Duration.ofSeconds(8);
 
-    /** A node whose process has ended could not stand in for another voter anyway, as it must first hear from both. */
+    /** A node whose process has ended could not stand in for another voter anyway, as it must first hear from the others. */
     private static final Duration DEAD_IF_NOT_RUNNING = Duration.ofSeconds(2);
 
     /** One that is only cut off could, so it keeps its vote for longer. */
@@ -58,8 +59,7 @@ public final class VoterKeeper {
         }
         nextReview = term.loop().now().plus(INTERVAL);
         SortedSet<NodeId> voters = term.log().voters();
-        Predicate<NodeId> gone = voters.size() == 3 ? this::isDead : roster::isGone;
-        SortedSet<NodeId> chosen = choose(term.shape(), voters, term.transport().self(), roster.usable(), gone);
+        SortedSet<NodeId> chosen = choose(term.shape(), voters, term.transport().self(), roster.usable(), this::isDead);
         SortedSet<NodeId> caughtUp = term.log().votersCaughtUp();
         SortedSet<NodeId> wanted = chosen.equals(voters) ? withoutTheDead(voters, caughtUp, this::isDead) : chosen;
         stepTowards(term.shape(), voters, wanted, term.transport().self(), caughtUp)
@@ -132,11 +132,18 @@ public final class VoterKeeper {
                 > 0;
     }
 
-    /** Of five, three others are left to hear from when one is dead, so only three voters are ever reduced. */
+    /** Only one goes, so that a majority takes as many nodes as before, and no host comes to have one. */
     static SortedSet<NodeId> withoutTheDead(SortedSet<NodeId> voters, Set<NodeId> caughtUp, Predicate<NodeId> dead) {
         var living = new TreeSet<>(voters);
         living.removeIf(dead);
-        return voters.size() == 3 && living.size() == 2 && caughtUp.containsAll(living) ? living : voters;
+        if (2 * living.size() != voters.size() + 1 || !caughtUp.containsAll(living)) {
+            return voters;
+        }
+        return voters.stream()
+                .filter(dead)
+                .findFirst()
+                .map(node -> withOrWithout(voters, node))
+                .orElse(voters);
     }
 
     /** Applied to its own result, it changes nothing. A node that is gone keeps its vote if no other can take it. */

@@ -101,6 +101,8 @@ class VoterKeeperTest {
             not while another is catching up     | 012    | 0         | 2    | 012
             never down to one                    | 01     | 0         | 1    | 01
             five can do without                  | 01234  | 0123      | 4    | 01234
+            of two dead among five, one goes     | 01234  | 012       | 34   | 0124
+            and the other stays                  | 0124   | 012       | 4    | 0124
             """)
     void takesTheVoteOfADeadNode(String name, String voters, String caughtUp, String dead, String expected) {
         assertThat(VoterKeeper.withoutTheDead(nodes(voters), nodes(caughtUp), nodes(dead)::contains))

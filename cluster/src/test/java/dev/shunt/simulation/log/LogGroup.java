@@ -152,7 +152,7 @@ public final class LogGroup {
         return weather.get();
     }
 
-    SortedSet<NodeId> voters() {
+    public SortedSet<NodeId> voters() {
         return new TreeSet<>(voters);
     }
 
