@@ -78,7 +78,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         }
         server = new FileServer(transport, executor);
         saves = new Saves(transport, resources, server, this::replica, Math.max(1, threads));
-        repairs = new Repairs(transport, resources, server, this::replica);
+        repairs = new Repairs(transport, resources, server, new CopyLimits(server, this::freeDiskBytes), this::replica);
         salvage = new Salvage(transport, resources, server, shard -> Optional.ofNullable(replicas.get(shard)));
     }
 
@@ -194,10 +194,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     @Override
     public Pressure pressure() {
         ShardMemory memory = resources.memory();
-        return new Pressure(
-                memory.unsaved().share(),
-                memory.pinned().share(),
-                folder.toFile().getUsableSpace());
+        return new Pressure(memory.unsaved().share(), memory.pinned().share(), freeDiskBytes());
+    }
+
+    private long freeDiskBytes() {
+        return folder.toFile().getUsableSpace();
     }
 
     private synchronized Replica replica(ShardId shard) {

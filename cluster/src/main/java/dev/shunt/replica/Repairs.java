@@ -18,6 +18,7 @@ import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,18 +37,27 @@ final class Repairs {
     static final Endpoint<Offer, Void> WITHDRAW = new Endpoint<>("replica.withdraw", Offer.class, Void.class);
     private static final Endpoint<ShardId, Void> VERIFY = new Endpoint<>("replica.verify", ShardId.class, Void.class);
     private static final long EXPORT_PATIENCE_SECONDS = 60;
+    private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(500);
+    private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(5);
 
     private final Transport transport;
     private final Resources resources;
     private final FileServer server;
+    private final CopyLimits limits;
     private final Function<ShardId, Replica> replicas;
     private final Downloader downloader;
     private volatile boolean gentle;
 
-    Repairs(Transport transport, Resources resources, FileServer server, Function<ShardId, Replica> replicas) {
+    Repairs(
+            Transport transport,
+            Resources resources,
+            FileServer server,
+            CopyLimits limits,
+            Function<ShardId, Replica> replicas) {
         this.transport = transport;
         this.resources = resources;
         this.server = server;
+        this.limits = limits;
         this.replicas = replicas;
         downloader = new Downloader(transport, () -> gentle);
         transport.serve(EXPORT, (from, request) -> resources.submit(() -> export(request)));
@@ -83,7 +93,12 @@ final class Repairs {
             Replica.Export export = replicas.apply(request.shard())
                     .export(links.path(), request.holdings())
                     .get();
-            return new Offered(server.offer(links), export);
+            Offer offer = server.offer(links);
+            if (export.whole() && !limits.startSending(offer)) {
+                server.withdraw(offer.id());
+                return new Offered(Optional.empty(), export);
+            }
+            return new Offered(Optional.of(offer), export);
         } catch (IOException | ExecutionException e) {
             links.close();
             throw e;
@@ -94,16 +109,29 @@ final class Repairs {
     private Replica.Export download(Request request, NodeId source, Path folder)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Offered offered = transport.call(source, EXPORT, request).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
-        if (offered.export().whole()) {
-            LOG.info("copying {} from {}", request.shard(), source);
-        }
+        Offer offer = offered.offer()
+                .orElseThrow(() -> new CopyPostponedException(source + " is sending other copies", WAIT_FOR_A_TURN));
         try {
-            downloader.download(source, offered.offer(), folder);
+            if (offered.export().whole()) {
+                beginWholeCopy(request.shard(), source, offer);
+            }
+            downloader.download(source, offer, folder);
         } finally {
-            transport.send(source, WITHDRAW, offered.offer());
+            limits.endReceiving(offer);
+            transport.send(source, WITHDRAW, offer);
         }
         Disk.flush(folder);
         return offered.export();
+    }
+
+    private void beginWholeCopy(ShardId shard, NodeId source, Offer offer) throws CopyPostponedException {
+        if (!limits.startReceiving(offer, replicas.apply(shard).hasDatabase())) {
+            String reason =
+                    "%s needs %d MiB, for which this disk has no room now".formatted(shard, offer.bytes() >> 20);
+            LOG.warn("A copy of {}. It waits for other copies to end, or for room to be made.", reason);
+            throw new CopyPostponedException(reason, WAIT_FOR_ROOM);
+        }
+        LOG.info("copying {} from {}", shard, source);
     }
 
     /** The chunks' checksums vouch only for the way here; the source's own disk may have rotted unnoticed. */
@@ -133,5 +161,6 @@ final class Repairs {
 
     record Request(ShardId shard, Holdings holdings) {}
 
-    record Offered(Offer offer, Replica.Export export) {}
+    /** There is no offer while the source is sending all the whole copies that it may. */
+    record Offered(Optional<Offer> offer, Replica.Export export) {}
 }

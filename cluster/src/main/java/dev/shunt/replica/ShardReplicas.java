@@ -50,7 +50,8 @@ public interface ShardReplicas {
     /**
      * Fetches the checkpoint files that this node's replica lacks. If the other node no longer has them, replaces the
      * replica with a copy of that one's, keeping the staged files, which carry it onward. The old replica stays until the
-     * copy is whole and flushed, and also if the copy turns out to be older. So does one that is damaged.
+     * copy is whole and flushed, and also if the copy turns out to be older. So does one that is damaged. A copy that
+     * has to wait fails with {@link CopyPostponedException}.
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
 
@@ -82,5 +83,8 @@ public interface ShardReplicas {
      * @param unsaved changes that no installed checkpoint holds yet
      * @param pinned changes that only open snapshots keep alive
      */
-    record Pressure(double unsaved, double pinned, long freeDiskBytes) {}
+    record Pressure(double unsaved, double pinned, long freeDiskBytes) {
+        /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
+        public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
+    }
 }

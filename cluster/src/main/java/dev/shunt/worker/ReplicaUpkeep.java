@@ -3,6 +3,7 @@ package dev.shunt.worker;
 import dev.shunt.health.Resource;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.replica.CopyPostponedException;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
@@ -27,6 +28,7 @@ final class ReplicaUpkeep {
     private final ShardReplicas replicas;
     private final Consumer<ShardId> onReplaced;
     private final Set<ShardId> repairing = new HashSet<>();
+    private final Set<ShardId> postponed = new HashSet<>();
     private CheckpointId recorded = CheckpointId.ORIGIN;
     private Set<ShardId> assigned = Set.of();
 
@@ -53,7 +55,10 @@ final class ReplicaUpkeep {
         learn(probe.checkpoint());
         assigned = probe.assigned();
         probe.repairs().forEach((shard, source) -> {
-            if (repairing.size() < REPAIRS_AT_ONCE && !replicas.holds(shard, recorded) && repairing.add(shard)) {
+            if (repairing.size() < REPAIRS_AT_ONCE
+                    && !postponed.contains(shard)
+                    && !replicas.holds(shard, recorded)
+                    && repairing.add(shard)) {
                 repair(shard, source);
             }
         });
@@ -84,7 +89,12 @@ final class ReplicaUpkeep {
                 },
                 failure -> {
                     repairing.remove(shard);
-                    LOG.warn("could not copy {} from {}: {}", shard, source, failure.toString());
+                    if (failure instanceof CopyPostponedException later) {
+                        postponed.add(shard);
+                        loop.schedule(later.retryAfter(), () -> postponed.remove(shard));
+                    } else {
+                        LOG.warn("could not copy {} from {}: {}", shard, source, failure.toString());
+                    }
                 });
     }
 

@@ -311,6 +311,7 @@ class ReplicationTest {
                 reply -> reply.thenApply(offered -> {
                     Codec.decode(offered, Repairs.Offered.class)
                             .offer()
+                            .orElseThrow()
                             .files()
                             .forEach(file -> names.add(file.name()));
                     return offered;

@@ -55,6 +55,17 @@ record Setup(
                 encoding);
     }
 
+    Setup withShards(int count) {
+        return new Setup(
+                new ClusterShape(shape.peers(), count),
+                limits,
+                hardware,
+                slowestTask,
+                longestThought,
+                orders,
+                encoding);
+    }
+
     Setup withOrders(int count) {
         return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding);
     }

@@ -128,16 +128,16 @@ public final class Prober {
         return relieved;
     }
 
-    /** The last replica is the least likely to be busy leading. */
+    /** The last replica is the least likely to be busy leading. A stand-in has kept no files from before it was made. */
     private Optional<NodeId> sourceOf(ShardId shard, NodeId repaired) {
         Set<NodeId> unreachable = Optional.ofNullable(roster.reports().get(repaired))
                 .<Set<NodeId>>map(Report::silentPeers)
                 .orElse(Set.of());
-        List<NodeId> placed = term.state().placement().of(shard);
+        List<NodeId> home = term.state().placement().homeOf(shard);
         return roster.holders(shard, roster.reports().keySet()).stream()
                 .filter(holder -> !unreachable.contains(holder))
                 .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder))
-                        .thenComparingInt(placed::indexOf));
+                        .thenComparingInt(home::indexOf));
     }
 
     private void countRefusals(Report report) {

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves replicas when nodes come, leave, are gone or stay slow, and frees the copies that are no longer wanted. */
+/** Moves replicas when nodes come, leave, are gone or stay slow, finds {@link StandIns} until then, and frees the copies that are no longer wanted. */
 public final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
 
@@ -28,6 +28,7 @@ public final class ReplicaKeeper {
 
     private final LeaderTerm term;
     private final Roster roster;
+    private final Stragglers stragglers;
     private Duration nextReview;
     private SortedSet<NodeId> placedOver = new TreeSet<>();
     private boolean placing;
@@ -37,6 +38,7 @@ public final class ReplicaKeeper {
     public ReplicaKeeper(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
+        stragglers = new Stragglers(term.loop());
         nextReview = term.loop().now();
     }
 
@@ -55,39 +57,62 @@ public final class ReplicaKeeper {
     }
 
     private void place() {
-        SortedSet<NodeId> eligible = eligible();
-        if (placing || eligible.equals(placedOver)) {
+        if (placing || !roster.isCurrent()) {
             return;
         }
+        SortedSet<NodeId> usable = roster.usable();
+        stragglers.note(
+                usable,
+                term.shape().shards().stream()
+                        .anyMatch(shard -> roster.holders(shard, usable).isEmpty()));
         Placement current = term.state().placement();
-        Placement next = PlacementPolicy.place(term.shape(), current, eligible);
+        SortedSet<NodeId> eligible = eligible(usable);
+        Placement homes = eligible.equals(placedOver)
+                ? current.homes()
+                : PlacementPolicy.place(term.shape(), current, eligible, this::filesOn);
+        Placement next = new StandIns(term.shape(), usable, this::filesOn, this::freeDiskBytes)
+                .addTo(homes, current, possibleStandIns(usable));
         if (next.equals(current)) {
             placedOver = eligible;
             return;
         }
-        LOG.info("placing replicas on {}", eligible);
+        LOG.info("placing replicas on {}, with {} stand-ins", eligible, next.standInCount());
         placedOver = new TreeSet<>();
         placing = true;
         term.afterwards(term.append(new Step.Place(next)), () -> placing = false);
     }
 
-    /** There is no waiting for absent nodes if, without them, some shard can take no durable checkpoint. */
-    private SortedSet<NodeId> eligible() {
+    private List<NodeId> possibleStandIns(SortedSet<NodeId> usable) {
+        return stragglers.areExpected()
+                ? List.of()
+                : roster.withoutSlow(
+                        term.shape().staying().stream().filter(usable::contains).toList());
+    }
+
+    private ShardFiles filesOn(NodeId node, ShardId shard) {
+        if (roster.holds(node, shard)) {
+            return ShardFiles.CURRENT;
+        }
+        ToWorker.Report report = roster.reports().get(node);
+        return report != null && report.present().contains(shard) ? ShardFiles.BEHIND : ShardFiles.NONE;
+    }
+
+    private long freeDiskBytes(NodeId node) {
+        return roster.reports().get(node).pressure().freeDiskBytes();
+    }
+
+    /** The nodes that may be a shard's home. */
+    private SortedSet<NodeId> eligible(SortedSet<NodeId> usable) {
         List<NodeId> staying = term.shape().staying();
-        SortedSet<NodeId> usable = roster.usable();
-        Placement placement = term.state().placement();
-        boolean stuck = placement.replicas().stream()
-                .anyMatch(nodes -> !term.shape()
-                        .isDurable(nodes.stream().filter(usable::contains).toList()));
+        Placement placement = term.state().placement().homes();
         var eligible = new TreeSet<>(usable);
         eligible.retainAll(staying);
-        if (stuck && term.shape().isDurable(eligible)) {
-            return eligible;
-        }
         List<NodeId> placed = staying.stream()
                 .filter(node -> placement.replicas().isEmpty() || placement.uses(node))
                 .toList();
-        placed.stream().filter(node -> !roster.isGone(node)).forEach(eligible::add);
+        placed.stream()
+                .filter(node -> !roster.isGone(node) || stragglers.keepTheirReplicas())
+                .forEach(eligible::add);
         if (placed.size() >= term.shape().replicaCount()) {
             eligible.removeIf(node -> placed.contains(node)
                     ? roster.slowFor(node).compareTo(PATIENCE_WITH_SLOW) > 0
@@ -141,6 +166,6 @@ public final class ReplicaKeeper {
                 && !leaders.get(shard.number()).equals(node)
                 && !placed.contains(node)
                 && !roster.holds(node, shard)
-                && roster.holders(shard, placed).size() == term.shape().replicaCount();
+                && roster.holders(shard, placed).size() >= term.shape().replicaCount();
     }
 }

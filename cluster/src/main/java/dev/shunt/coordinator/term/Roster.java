@@ -7,6 +7,7 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.replica.ShardReplicas.Pressure;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -37,7 +38,7 @@ public final class Roster {
     private static final Duration GRACE = Duration.ofSeconds(1);
 
     /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
 
@@ -45,9 +46,6 @@ public final class Roster {
 
     /** A node that had merely paused would count as down by then. */
     private static final Duration LONGEST_BETWEEN_REPORTS = Duration.ofMillis(3_500);
-
-    /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
-    private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
     private final LeaderTerm term;
     private final Duration startedAt;
@@ -251,7 +249,7 @@ public final class Roster {
         Journal journal = term.state().journal();
         return up.entrySet().stream()
                 .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
-                        < LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()) + moreBytes);
+                        < Pressure.LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()) + moreBytes);
     }
 
     public double unsavedPressure() {

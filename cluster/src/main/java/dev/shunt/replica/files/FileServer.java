@@ -43,6 +43,12 @@ public final class FileServer {
         return lastReadNanos.containsKey(node) && System.nanoTime() - lastReadNanos.get(node) < within.toNanos();
     }
 
+    /** Whether an offer stands, and was made or read so recently. */
+    public boolean isInUse(long offer, Duration within) {
+        Offered offered = offers.get(offer);
+        return offered != null && System.nanoTime() - offered.lastReadNanos < within.toNanos();
+    }
+
     /** Offers the files in a scratch folder, and takes it over. */
     public Offer offer(Scratch.Place folder) throws IOException {
         return offer(folder, false);

@@ -97,6 +97,11 @@ public final class Replica {
         return present;
     }
 
+    /** Whether a whole copy would take the place of anything, sound or not. */
+    public boolean hasDatabase() {
+        return slot.isDamaged() || !holdings.installed().equals(CheckpointId.ORIGIN);
+    }
+
     /** Moves a flushed checkpoint file in from a scratch folder. */
     public CompletableFuture<Void> stage(StagedFile file, Path fromFolder) {
         return run(() -> staged.add(file, fromFolder));

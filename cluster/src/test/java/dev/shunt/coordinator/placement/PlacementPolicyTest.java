@@ -8,6 +8,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,7 @@ class PlacementPolicyTest {
     @CsvSource({"1, 1, 16", "3, 1, 6", "5, 1, 30", "40, 1, 40", "40, 5, 40", "40, 40, 160", "6, 3, 12"})
     void spreadsReplicasAndLeadersEvenlyOverDistinctHosts(int nodes, int hosts, int shards) {
         ClusterShape shape = shape(nodes, hosts, shards);
-        Placement placement = PlacementPolicy.place(shape, Placement.NONE, new TreeSet<>(shape.nodes()));
+        Placement placement = place(shape, Placement.NONE, new TreeSet<>(shape.nodes()));
 
         for (List<NodeId> replicas : placement.replicas()) {
             assertThat(replicas).hasSize(Math.min(3, nodes)).doesNotHaveDuplicates();
@@ -32,8 +33,7 @@ class PlacementPolicyTest {
             assertThat(Collections.frequency(copies, node) - copies.size() / nodes)
                     .isBetween(-1, 1);
         }
-        assertThat(PlacementPolicy.place(shape, placement, new TreeSet<>(shape.nodes())))
-                .isEqualTo(placement);
+        assertThat(place(shape, placement, new TreeSet<>(shape.nodes()))).isEqualTo(placement);
     }
 
     @ParameterizedTest
@@ -41,9 +41,9 @@ class PlacementPolicyTest {
     void aLostNodeCostsLittleMoreThanItsOwnReplicas(int nodes, int hosts, int shards) {
         ClusterShape shape = shape(nodes, hosts, shards);
         var eligible = new TreeSet<>(shape.nodes());
-        Placement before = PlacementPolicy.place(shape, Placement.NONE, eligible);
+        Placement before = place(shape, Placement.NONE, eligible);
         NodeId lost = eligible.removeFirst();
-        Placement after = PlacementPolicy.place(shape, before, eligible);
+        Placement after = place(shape, before, eligible);
 
         long moved = shape.shards().stream()
                 .mapToLong(shard -> after.of(shard).stream()
@@ -53,6 +53,28 @@ class PlacementPolicyTest {
         assertThat(after.replicas())
                 .allSatisfy(replicas -> assertThat(replicas).hasSize(3).doesNotContain(lost));
         assertThat(moved).isLessThanOrEqualTo(3L * shards / nodes + 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 5, 30", "9, 3, 36", "40, 40, 160"})
+    void aNodeThatReturnsBeforeItsReplicasAreMadeAgainGetsThemBack(int nodes, int hosts, int shards) {
+        ClusterShape shape = shape(nodes, hosts, shards);
+        var all = new TreeSet<>(shape.nodes());
+        Placement before = place(shape, Placement.NONE, all);
+        NodeId away = all.first();
+        ShardFiles.Locator files = (node, shard) -> !before.of(shard).contains(node)
+                ? ShardFiles.NONE
+                : node.equals(away) ? ShardFiles.BEHIND : ShardFiles.CURRENT;
+        Placement without = PlacementPolicy.place(shape, before, all.tailSet(away, false), files);
+        Placement after = PlacementPolicy.place(shape, without, all, files);
+
+        assertThat(shape.shards())
+                .filteredOn(shard -> !before.of(shard).containsAll(after.of(shard)))
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    private static Placement place(ClusterShape shape, Placement current, SortedSet<NodeId> eligible) {
+        return PlacementPolicy.place(shape, current, eligible, (_, _) -> ShardFiles.NONE);
     }
 
     private static ClusterShape shape(int nodes, int hosts, int shards) {

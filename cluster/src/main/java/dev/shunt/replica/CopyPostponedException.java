@@ -1,0 +1,20 @@
+package dev.shunt.replica;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/** A whole copy of a replica was not begun, as its source is busy with others or this disk has no room. */
+public final class CopyPostponedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final Duration retryAfter;
+
+    CopyPostponedException(String reason, Duration retryAfter) {
+        super(reason);
+        this.retryAfter = retryAfter;
+    }
+
+    public Duration retryAfter() {
+        return retryAfter;
+    }
+}
