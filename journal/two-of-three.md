@@ -1,5 +1,7 @@
 # Serving on two nodes of three
 
+*[The same now holds for three of five](three-of-five.md).*
+
 **Problem.** A voter that restarts [may have an old disk](suspect-starts.md), so of three it had to hear from both others. With one dead,
 restarting a second stopped the cluster for good, `status` included. That entry says that there is no safe way round. There is, if the cluster
 acts *before* the restart.
