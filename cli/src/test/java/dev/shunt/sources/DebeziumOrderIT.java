@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The orders in which Debezium's records can arrive, and which a real connector cannot be made to show. They are written by hand, in
@@ -308,7 +309,7 @@ class DebeziumOrderIT {
     void aPositionThatHasOnlyOffsetsGoesOnFromTheMiddleOfATransaction() throws Exception {
         snapshot(1, "b", 1, "last");
         change(1, 1, "b", 0, "c", 2, "x");
-        followOnlyTheTopicOfB();
+        followOnlyTheTopicOf("b");
         awaitRows("b 1 old", "b 2 x");
         rig.declare(Map.of());
         broker.deleteRecordsBefore(topic("b"), 2);
@@ -326,7 +327,7 @@ class DebeziumOrderIT {
     @Test
     void butNotFromTheMiddleOfASnapshot() throws Exception {
         snapshot(1, "b", 1, "first");
-        followOnlyTheTopicOfB();
+        followOnlyTheTopicOf("b");
         awaitRows("b 1 old");
         rig.declare(Map.of());
         snapshot(1, "b", 2, "last");
@@ -336,6 +337,52 @@ class DebeziumOrderIT {
         assertThat(rows()).containsExactly("b 1 old");
         rig.admin.resetSource("source");
         awaitRows("b 1 old", "b 2 old");
+    }
+
+    @Test
+    void norForATableWithoutAKey() throws Exception {
+        broker.createTopic(topic("k"), 1);
+        send("k", 0, null, logged(1, 1, 1, "c", 7, "x"));
+        followOnlyTheTopicOf("k");
+        awaitRows("k 7 x");
+        rig.declare(Map.of());
+        send("k", 0, null, logged(1, 1, 1, "c", 7, "x"));
+        end(1, "k", 1);
+
+        follow("k");
+        rig.await("source", State.STOPPED, "could repeat a row");
+        rig.admin.resetSource("source");
+        rig.await("source", State.STREAMING, "");
+        assertThat(rows()).containsExactly("k 7 x");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Debezium counts no snapshot's rows, so those of a stalled partition land after the rest",
+            withExceptions = AssertionError.class)
+    void aSnapshotWaitsForAPartitionThatHasStalled() throws Exception {
+        snapshot(1, "a", 1, "first");
+        // Row 2 is on its way to the other partition.
+        snapshot(1, "a", 3, "last");
+        follow("a");
+        eventually(() -> assertThat(rig.status("source").lag()).isPresent());
+        // It would have landed by now.
+        Thread.sleep(3_000);
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A snapshot in which all the source's tables are empty has no record in their topics",
+            withExceptions = AssertionError.class)
+    void aSnapshotOfEmptyTablesDeletesTheirRows() throws Exception {
+        followAfterASnapshot();
+        broker.createTopic(topic("unfollowed"), 1);
+        snapshot(2, "unfollowed", 1, "last");
+        change(1, 1, "b", 0, "c", 2, "x");
+        end(1, "b", 1);
+        eventually(() -> assertThat(rows()).contains("b 2 x"));
+        assertThat(rows()).containsExactly("b 2 x");
     }
 
     @Test
@@ -400,11 +447,11 @@ class DebeziumOrderIT {
         rig.declare(Map.of("source", source(Optional.empty(), tables)));
     }
 
-    private void followOnlyTheTopicOfB() {
+    private void followOnlyTheTopicOf(String table) {
         rig.declare(Map.of(
                 "source",
                 new SourceSpec(
-                        Map.of("b_" + name, topic("b")),
+                        Map.of(table + "_" + name, topic(table)),
                         Optional.empty(),
                         Optional.empty(),
                         SourceRig.topic(broker, "b", SourceSpec.Format.DEBEZIUM, Optional.empty())

@@ -95,6 +95,12 @@ final class OriginTable {
 
     /** @param mayRepeat whether its position lacks the marks by which repeats are told */
     void beginCatchingUp(boolean mayRepeat) {
+        if (mayRepeat && target.hasRowId()) {
+            throw Halt.stopped(
+                    ("%s has no key, and its position has only offsets, so a change that is sent again could repeat"
+                                    + " a row; run shunt reset-source, which reads the topics again")
+                            .formatted(target.name()));
+        }
         isCatchingUp = true;
         this.mayRepeat = mayRepeat;
         if (isReadAgain) {
