@@ -171,7 +171,8 @@ final class Member {
                 LOG.info("This node no longer is a voter in the log");
                 rest();
             }
-            if (trusted && !intact) {
+            // Before the first election an empty disk lacks nothing, but it has no log to mark until a leader calls.
+            if (trusted && !intact && (voter.isPresent() || own.get().term() > 0)) {
                 disk.markIntact();
                 intact = true;
             }

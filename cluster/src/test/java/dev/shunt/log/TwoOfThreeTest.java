@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.log.trust.Stalemate.Cause;
+import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,6 +41,28 @@ class TwoOfThreeTest {
             rig.assertHealthy(0, 1);
 
             growBack(rig);
+        }
+    }
+
+    /** As does an empty node that stands in for a voter in a conversion. */
+    @Test
+    void anEmptyVoterMayHearTheOthersBeforeTheirFirstElection() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.stop(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                Disks.wipe(rig.diskOf(node));
+            }
+            rig.network.cut(new NodeId(0), new NodeId(1));
+            rig.network.cut(new NodeId(1), new NodeId(0));
+            rig.start(0, true);
+            rig.start(1, true);
+            rig.start(2);
+            eventually(() -> assertThat(rig.reportOf(2).trusted()).isTrue());
+            assertThat(rig.halts).isEmpty();
+
+            rig.network.heal();
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
         }
     }
 
