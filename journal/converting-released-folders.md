@@ -56,3 +56,32 @@ the first checkpoint and the first publication for a number that only `status` s
 
 **Tests.** `HeadcountTest`, `ReleasedFoldersIT`, `ConversionCrashesIT`, `ConversionOfDamagedFoldersIT`, `ConversionWithAbsentNodesIT`, `ConversionOnAFullDiskIT`.
 The old release itself cannot run in CI, so that it starts in the middle, and refuses afterwards, was tried by hand.
+
+## Trying to break it
+Old clusters were made with the released builds themselves, and killed under traffic. A client noted each acknowledged write, and afterwards every row and a view over them were compared with its notes.
+No case lost such a write or gave a wrong answer, but for the third finding.
+
+| Found | What came of it |
+|---|---|
+| An empty node joined an attempt, the old release then took writes, and the next conversion waited for ever. The empty node's founding passed for proof that the attempt had ended. | An attempt that most voters' logs have overtaken no longer counts, and no node with a longer log is fenced. |
+| An empty node that heard the other voters before their first election stopped, as it marked a log intact that it did not have yet. | It marks it once a leader has called. `TwoOfThreeTest` has the case. |
+| Reading a source again deletes what clients had written to its tables, which the old releases allowed. | The manual says so. |
+| By reading: an empty node that won the first election would have served an empty cluster. | Every node of an attempt's founding expects the import. |
+| A carried migration that starts first builds all views with its own, and so passes its `--max-disk`: 58 MB against 10. | Left. No budget may refuse that build. |
+
+| Held | How |
+|---|---|
+| `parcels` at 5M rows, of `3e0d3305` | All 15 tables had the checksums that the old release gave on a copy of the folders, and `verify` found 63 views right. On four busy cores the old files were gone after 35 s, and the views built after 110 s. A folder of 454 MB took at most 659. |
+| `bramble` of `3e0d3305` and `larkspur` of `40f579d`, after all their changes, at 20,000 rows | Every table and view read as before. |
+| One, two, three, four and seven nodes | The seven had one drained, one that did not vote and was emptied, a voter on an old copy of its disk, and one far behind that joined after the others had restarted. |
+| 16 kills of all three nodes, in four conversions | In some one node died first. The old release took writes in between eight times, three of them with one node fenced already. A folder that had been converted it refused. |
+| Restarting one node at a time, by habit | On a cluster that `40f579d` founded and `3e0d3305` named. The old nodes served while they had a majority, and the conversion began with the last. |
+| One node's disk filled to the last byte, at six moments during the conversion or just after | The node stalls or stops, and goes on once there is room. |
+| One node, with a bit flipped in each kind of file, and the log's and shards' files also cut or deleted | Each converted whole, or was refused with the old data unchanged. |
+| A twin's folder, of `40f579d` | Refused by name. Only `pid` had changed. |
+| TLS | Users and roles were kept. A dropped user and a replaced first password never logged in, though one node had missed both changes. |
+| Tables | Keys of 19 types, found and overwritten afterwards; no key; defaults that changed; renamed and retyped tables, columns and keys; rows of 1.9 MB; a view with `now()`. An open `COPY` and an open transaction left nothing. |
+| Migrations | A held, a queued, a filling and a rebuilding one; then `promote`, `revert`, and `plan` from a folder with a base. |
+| A PostgreSQL source under writes | It kept its slot, and equalled its origin, though the old release ran in the middle. |
+
+Not tried: a Kafka source, power cuts that lose unflushed writes, and a log with a snapshot in a damaged folder.
