@@ -32,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Backups of what no migration or COPY would let in. They are written by hand, as some hold what only earlier builds stored. */
 class RestoreIT {
+    private int format = Format.BACKUP.version();
+
     @TempDir
     private Path folder;
 
@@ -66,6 +68,7 @@ class RestoreIT {
 
     @Test
     void sqlThatAnEarlierReleaseMisreadKeepsItsRows() throws IOException, SQLException {
+        format = 3;
         restore("""
                 CREATE TABLE t (id INT PRIMARY KEY, a INT[]);
                 CREATE VIEW v AS SELECT nowhere.t.id, a[2:][1] + 1 AS second FROM t;
@@ -167,7 +170,7 @@ class RestoreIT {
         var contents = new Backup.Contents(
                 1, 1, List.of(new SourceFile("graph.sql", graph)), Map.of("t", 1), false, Map.of(), List.of());
         backup.finish(
-                new Manifest(Format.BACKUP.version(), "1", 0, contents, new Backup.Slots(Map.of()), List.of(piece)),
+                new Manifest(format, "1", 0, contents, new Backup.Slots(Map.of()), List.of(piece)),
                 new MigrationApi.History(List.of()));
         LocalCluster.Result result = cluster.shunt("restore", path.toString());
         assertThat(result.exit()).as(result.out() + result.err()).isZero();

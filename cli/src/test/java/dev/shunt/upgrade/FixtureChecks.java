@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.ReleaseFixture;
 import dev.shunt.testing.TableChecksum;
@@ -79,6 +81,11 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
             assertThat(essenceOf(JSON.readTree(sources.get(source.getKey()).asText())))
                     .as(source.getKey())
                     .isEqualTo(essenceOf(source.getValue()));
+            assertThat(Json.read(sources.get(source.getKey()).asText(), SourceRecord.class)
+                            .columnNames()
+                            .values())
+                    .as("the columns that %s need not read again", source.getKey())
+                    .allMatch(Map::isEmpty);
         }
     }
 

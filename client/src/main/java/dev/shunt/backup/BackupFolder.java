@@ -2,9 +2,9 @@ package dev.shunt.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi;
-import dev.shunt.algebra.SourceFile;
 import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,16 +47,16 @@ public final class BackupFolder {
     private record Preamble(int format) {}
 
     private final Path path;
-    private final UnaryOperator<List<SourceFile>> restated;
+    private final Function<Manifest, Backup.Contents> restated;
     private final Map<String, String> checksums = new ConcurrentSkipListMap<>();
     private final Queue<Path> created = new ConcurrentLinkedQueue<>();
 
     public BackupFolder(Path path) {
-        this(path, UnaryOperator.identity());
+        this(path, Manifest::contents);
     }
 
-    /** {@code restated} gives the graph to restore for the one that was saved, perhaps by an earlier release. */
-    public BackupFolder(Path path, UnaryOperator<List<SourceFile>> restated) {
+    /** {@code restated} gives what to restore for what was saved, perhaps by an earlier release. */
+    public BackupFolder(Path path, Function<Manifest, Backup.Contents> restated) {
         this.path = path;
         this.restated = restated;
     }
@@ -131,7 +131,7 @@ public final class BackupFolder {
             return null;
         };
         Jobs.runAll(Collections.nCopies(Math.min(4, Runtime.getRuntime().availableProcessors()), checker));
-        return manifest.withGraph(restated.apply(manifest.contents().graph()));
+        return manifest.with(restated.apply(manifest));
     }
 
     /** Gives no byte of a file that does not match its checksum. */

@@ -1,7 +1,6 @@
 package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.algebra.SourceFile;
 import java.util.List;
 
 /**
@@ -22,15 +21,7 @@ public record Manifest(
         return pieces.stream().mapToLong(Piece::bytes).sum();
     }
 
-    Manifest withGraph(List<SourceFile> graph) {
-        var restated = new Backup.Contents(
-                contents.point(),
-                contents.version(),
-                graph,
-                contents.tables(),
-                contents.hasFailingViews(),
-                contents.sources(),
-                contents.users());
+    Manifest with(Backup.Contents restated) {
         return new Manifest(format, id, takenAtMillis, restated, slots, pieces);
     }
 

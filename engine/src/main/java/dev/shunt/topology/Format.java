@@ -15,8 +15,8 @@ public enum Format {
     WIRE(5),
     /** The JSON between the command line and a node. */
     COMMANDS(2),
-    /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
-    BACKUP(3);
+    /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the earlier ones. */
+    BACKUP(4);
 
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
@@ -25,6 +25,9 @@ public enum Format {
     public static final int FIRST_FEATURE_LEVEL = 4;
 
     private static final int FEATURE_LEVEL = 4;
+
+    /** That of the first release. */
+    private static final int OLDEST_BACKUP = 2;
 
     private final int version;
 
@@ -43,7 +46,7 @@ public enum Format {
 
     /** Why {@code what}, which is in the version that was found, cannot be read; empty if it can. */
     public Optional<String> refusal(String what, int found) {
-        if (found == version || (this == BACKUP && found == version - 1)) {
+        if (found == version || (this == BACKUP && found >= OLDEST_BACKUP && found < version)) {
             return Optional.empty();
         }
         String way =

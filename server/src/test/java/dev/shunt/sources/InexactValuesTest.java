@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL source whose columns have other types or defaults than its origin's. */
 @Tag("long")
@@ -134,9 +133,6 @@ class InexactValuesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Values that were rounded in a column that an earlier release has widened stay so until a reset",
-            withExceptions = AssertionError.class)
     void alsoIfThatReleaseHasWidenedTheColumn() throws SQLException {
         try (var server = new FollowedServer(table("NUMERIC(9,2)"), table("NUMERIC") + PUBLISH)) {
             server.follow("t");
@@ -144,6 +140,9 @@ class InexactValuesTest {
             server.catchUp();
             forgetWhatWasRounded(server);
             server.database.define(table("NUMERIC(11,4)"));
+            // As the conversion of that release's folder does, and the restore of its backup.
+            new Register(server.database, server.database::sourceOffsets)
+                    .update("source", record -> record.map(SourceRecord::toBeReadAgain));
 
             server.follow("t");
             server.catchUp();

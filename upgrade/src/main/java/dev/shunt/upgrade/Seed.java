@@ -2,7 +2,6 @@ package dev.shunt.upgrade;
 
 import static dev.shunt.upgrade.OldRecords.as;
 
-import dev.shunt.admin.Json;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
@@ -14,7 +13,6 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Refusal;
 import dev.shunt.security.Users;
-import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import dev.shunt.upgrade.ConversionCalls.BaseRows;
@@ -109,11 +107,8 @@ record Seed(
         return tail.files().stream().mapToLong(CommittedTail.FileOfLoad::bytes).sum();
     }
 
-    /** Both releases could leave a source's table with rows that its origin never had, and no record shows whether they did. */
     private static SourceOffset carried(ReleasedState.SourcePosition source) {
-        String text = source.text().isEmpty()
-                ? ""
-                : Json.write(Json.read(source.text(), SourceRecord.class).toBeReadAgain());
+        String text = source.text().isEmpty() ? "" : ReleasedBackup.toBeReadAgain(source.text());
         return new SourceOffset(source.name(), source.version(), text);
     }
 }

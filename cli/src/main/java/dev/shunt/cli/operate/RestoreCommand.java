@@ -7,7 +7,7 @@ import dev.shunt.backup.RestoreRun;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
-import dev.shunt.upgrade.MisreadSql;
+import dev.shunt.upgrade.ReleasedBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -38,11 +38,8 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         long start = System.nanoTime();
-        var backup = new BackupFolder(folder, saved -> {
-            MisreadSql.Rewritten rewritten = MisreadSql.rewrite(saved);
-            rewritten.rewrites().forEach(rewrite -> cluster.say(rewrite.describe()));
-            return rewritten.graph();
-        });
+        var backup = new BackupFolder(
+                folder, saved -> ReleasedBackup.restate(saved.contents(), saved.format(), cluster::say));
         try (AdminClient client = cluster.connect()) {
             Manifest manifest =
                     check ? backup.check() : new RestoreRun(client, backup, cluster::say).restore(Math.max(1, jobs));

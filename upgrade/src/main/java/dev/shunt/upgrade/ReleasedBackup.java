@@ -1,0 +1,43 @@
+package dev.shunt.upgrade;
+
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Json;
+import dev.shunt.sources.sink.SourceRecord;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+
+/** Brings what a released build saved in a backup up to date, as a conversion does for its folders. */
+public final class ReleasedBackup {
+    /** That of {@code 40f579d} and {@code 3e0d3305}. */
+    private static final int LAST_RELEASED_FORMAT = 3;
+
+    private ReleasedBackup() {}
+
+    /** @param commentary is told of each thing that is restored otherwise than it was saved */
+    public static Backup.Contents restate(Backup.Contents saved, int format, Consumer<String> commentary) {
+        if (format > LAST_RELEASED_FORMAT) {
+            return saved;
+        }
+        MisreadSql.Rewritten rewritten = MisreadSql.rewrite(saved.graph());
+        rewritten.rewrites().forEach(rewrite -> commentary.accept(rewrite.describe()));
+        var sources = new LinkedHashMap<>(saved.sources());
+        sources.replaceAll((name, text) -> {
+            commentary.accept(
+                    "Source %s will read its tables again, as an earlier release wrote their rows.".formatted(name));
+            return toBeReadAgain(text);
+        });
+        return new Backup.Contents(
+                saved.point(),
+                saved.version(),
+                rewritten.graph(),
+                saved.tables(),
+                saved.hasFailingViews(),
+                sources,
+                saved.users());
+    }
+
+    /** The releases could leave a source's table with rows that its origin never had, and no record shows whether they did. */
+    static String toBeReadAgain(String sourceRecord) {
+        return Json.write(Json.read(sourceRecord, SourceRecord.class).toBeReadAgain());
+    }
+}
