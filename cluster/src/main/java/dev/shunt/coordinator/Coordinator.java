@@ -35,12 +35,14 @@ import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.health.Throughput;
 import dev.shunt.ledger.Import;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.VersionReader;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.security.Users;
+import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.Optional;
@@ -119,6 +121,10 @@ final class Coordinator {
     void start() {
         prober.review();
         tick();
+    }
+
+    void heard(NodeId node, Throughput throughput) {
+        roster.heard(node, throughput);
     }
 
     void stop() {

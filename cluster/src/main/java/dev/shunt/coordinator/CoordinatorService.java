@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceHost;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.health.LateReports;
 import dev.shunt.ledger.Import;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.load.KeyReader;
@@ -101,6 +102,12 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serve(
                 Import.STEP,
                 (_, request) -> loop.submit(() -> current().imports().take(request)));
+        transport.serve(
+                LateReports.BUSY,
+                (from, throughput) -> loop.submit(() -> {
+                    coordinator.ifPresent(current -> current.heard(from, throughput));
+                    return CompletableFuture.completedFuture(null);
+                }));
         transport.serve(
                 ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(

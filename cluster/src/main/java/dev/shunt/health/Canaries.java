@@ -1,5 +1,7 @@
 package dev.shunt.health;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import dev.shunt.loop.EventLoop;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -7,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +34,7 @@ public final class Canaries implements SpeedGauge {
     private final EventLoop loop;
     private final Hardware hardware;
     private final Echoes echoes;
+    private final LinkGauge link;
     private final Canary processor;
     private final Canary disk;
     private final Canary network;
@@ -39,6 +43,7 @@ public final class Canaries implements SpeedGauge {
     private final MovingMedian diskTimes = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian networkTimes = new MovingMedian(TICKS_IN_WINDOW);
     private Duration due;
+    private Duration askedAt;
     private Duration collectionTime;
     private boolean computing;
     private volatile Optional<Resource> slowIn = Optional.empty();
@@ -49,10 +54,12 @@ public final class Canaries implements SpeedGauge {
         this.loop = loop;
         this.hardware = hardware;
         echoes = new Echoes(transport, nodes);
+        link = new LinkGauge(transport, nodes, TICK, TICKS_IN_WINDOW);
         processor = new Canary(loop, hardware::compute, hardware::collectionTime);
         disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
-        network = new Canary(loop, () -> echoes.begin(isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES));
+        network = new Canary(loop, this::echo);
         due = loop.now().plus(TICK);
+        askedAt = loop.now();
         collectionTime = hardware.collectionTime();
     }
 
@@ -66,11 +73,19 @@ public final class Canaries implements SpeedGauge {
     @Override
     public synchronized Latencies read(Optional<Resource> slowIn) {
         this.slowIn = slowIn;
+        askedAt = loop.now();
         // The process has just woken, and may be stopped again before another report is asked for.
         if (loop.since(due).compareTo(TICK) > 0) {
             sample();
         }
         return latest;
+    }
+
+    private CompletableFuture<?> echo() {
+        if (MICROSECONDS.convert(network.latency()) > Resource.NETWORK.harmlessMicros() / 2) {
+            echoes.turnToOtherPeers();
+        }
+        return echoes.begin(isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES);
     }
 
     private boolean isSlowIn(Resource resource) {
@@ -96,25 +111,33 @@ public final class Canaries implements SpeedGauge {
             // window.
             processor.disregard();
         }
-        diskTimes.add(disk.latency());
-        networkTimes.add(network.latency());
+        diskTimes.add(MICROSECONDS.convert(disk.latency()));
+        networkTimes.add(MICROSECONDS.convert(network.latency()));
         latest = new Latencies(
-                Math.max(timesLessCollections.micros(), processorTimes.lowerQuartileMicros()),
-                diskTimes.micros(),
-                networkTimes.micros());
+                Math.max(timesLessCollections.median(), processorTimes.lowerQuartile()),
+                diskTimes.median(),
+                networkTimes.median(),
+                link.sample(loop.now()));
         due = loop.now().plus(TICK);
     }
 
     private static void add(MovingMedian times, Duration latency, Duration afterDue) {
         Duration late = Collections.max(List.of(afterDue, Duration.ZERO));
         for (long ticks = Math.min(1 + late.dividedBy(TICK), MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
-            times.add(latency.plus(late));
+            times.add(MICROSECONDS.convert(latency.plus(late)));
+        }
+    }
+
+    private synchronized void speakUpIfUnasked() {
+        if (loop.since(askedAt).compareTo(LateReports.UNASKED) >= 0) {
+            link.tellAllIfBusy();
         }
     }
 
     private void tick() {
         sample();
         loop.schedule(TICK, this::tick);
+        speakUpIfUnasked();
         disk.runUnlessRunning();
         echoes.askTheOthersIfUnanswered();
         network.runUnlessRunning();

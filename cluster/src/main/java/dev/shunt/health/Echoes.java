@@ -3,6 +3,8 @@ package dev.shunt.health;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Round trips to other nodes. The first answer ends one, so that peers which are slow or dead do not make this node seem slow. */
+/** Round trips to other nodes. The first answer ends one, so that peers which are slow, busy or dead do not make this node seem slow. */
 final class Echoes {
     private static final Endpoint<byte[], byte[]> ECHO = new Endpoint<>("echo", byte[].class, byte[].class);
     private static final int PEERS_ASKED = 2;
@@ -21,6 +23,7 @@ final class Echoes {
     private final Supplier<List<NodeId>> nodes;
     private final Map<NodeId, CompletableFuture<?>> lastCalls = new HashMap<>();
     private CompletableFuture<Void> roundTrip = CompletableFuture.completedFuture(null);
+    private int peersPassedOver;
 
     Echoes(Transport transport, Supplier<List<NodeId>> nodes) {
         this.transport = transport;
@@ -41,6 +44,11 @@ final class Echoes {
         return roundTrip;
     }
 
+    /** The links of those that were asked may all be full, which says nothing of this node's. */
+    void turnToOtherPeers() {
+        peersPassedOver += PEERS_ASKED;
+    }
+
     /** Those that were asked may all have died, and would count as silent only after seconds. */
     void askTheOthersIfUnanswered() {
         if (!roundTrip.isDone()) {
@@ -55,17 +63,18 @@ final class Echoes {
         var _ = call.whenComplete((_, _) -> current.complete(null));
     }
 
-    /** From the next by number, but those that owe an answer last. */
+    /** From the next by number that has not been passed over, but those that owe an answer last. */
     private Stream<NodeId> peers() {
         NodeId self = transport.self();
         Set<NodeId> silent = transport.silentPeers();
         List<NodeId> all = nodes.get();
         // An answer may come during the sort.
         Set<NodeId> owing = Set.copyOf(all.stream().filter(this::owesAnAnswer).toList());
-        return all.stream()
-                .filter(node -> !node.equals(self) && !silent.contains(node))
-                .sorted(Comparator.<NodeId, Boolean>comparing(owing::contains)
-                        .thenComparing(node -> node.compareTo(self) < 0));
+        var others = new ArrayList<>(all);
+        others.removeIf(node -> node.equals(self) || silent.contains(node));
+        others.sort(Comparator.comparing(node -> node.compareTo(self) < 0));
+        Collections.rotate(others, -peersPassedOver);
+        return others.stream().sorted(Comparator.comparing(owing::contains));
     }
 
     private boolean owesAnAnswer(NodeId peer) {

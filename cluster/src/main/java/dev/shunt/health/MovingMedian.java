@@ -1,32 +1,31 @@
 package dev.shunt.health;
 
-import java.time.Duration;
 import java.util.Arrays;
 
-/** The median of the last samples. It starts as if all had been zero. */
+/** The median of the last samples, which of two is the higher. It starts as if all had been zero. */
 final class MovingMedian {
-    private final long[] micros;
+    private final long[] samples;
     private int next;
 
-    MovingMedian(int samples) {
-        micros = new long[samples];
+    MovingMedian(int count) {
+        samples = new long[count];
     }
 
-    void add(Duration sample) {
-        micros[next] = sample.toNanos() / 1_000;
-        next = (next + 1) % micros.length;
+    void add(long sample) {
+        samples[next] = sample;
+        next = (next + 1) % samples.length;
     }
 
-    long micros() {
-        return ranked(micros.length / 2);
+    long median() {
+        return ranked(samples.length / 2);
     }
 
-    long lowerQuartileMicros() {
-        return ranked(micros.length / 4);
+    long lowerQuartile() {
+        return ranked(samples.length / 4);
     }
 
     private long ranked(int place) {
-        long[] sorted = micros.clone();
+        long[] sorted = samples.clone();
         Arrays.sort(sorted);
         return sorted[place];
     }

@@ -13,13 +13,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which nodes are slow. One is if a canary takes it several times as long as it takes most others, so nodes that are
- * all busy are never slow. It counts as slow until it has been well under that mark for a whole probation, which doubles
- * each time that it falls back.
+ * all busy are never slow. Nor is one whose round trips wait behind traffic that moves at a normal rate: its shards would
+ * fill any other node's link too. A node counts as slow until it has been well under the mark for a whole probation, which
+ * doubles each time that it falls back.
  */
 public final class SlowNodes {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
@@ -131,11 +133,15 @@ public final class SlowNodes {
         if (2 * confirmations > others.size()) {
             Resource resource = worst.orElseThrow();
             LOG.warn(
-                    "{} is slow: a test of its {} takes {} ms, and on the other nodes {} ms",
+                    "{} is slow: a test of its {} takes {} ms, and on the other nodes {} ms{}",
                     node,
                     resource,
                     own.micros(resource) / 1000,
-                    usualMicros(resource, others) / 1000);
+                    usualMicros(resource, others) / 1000,
+                    resource == Resource.NETWORK
+                            ? ". Its link carries %d kB/s, and would count as busy from %d kB/s"
+                                    .formatted(own.throughput().bytesPerSecond() / 1000, leastNormalRate(others) / 1000)
+                            : "");
             mark(node, resource, now);
         }
     }
@@ -173,7 +179,15 @@ public final class SlowNodes {
                                         * Math.max(
                                                 harmlessMicros(resource, own),
                                                 TIMES_THE_OTHERS * usualMicros(resource, others)))
+                .filter(resource -> resource != Resource.NETWORK
+                        || share * own.throughput().bytesPerSecond() < leastNormalRate(others))
                 .findFirst();
+    }
+
+    /** A full link that carries less is several times slower than most others have shown themselves to be. */
+    private static long leastNormalRate(List<Latencies> others) {
+        long usualPeak = median(others, node -> node.throughput().peakBytesPerSecond());
+        return Math.max(Throughput.LEAST_NORMAL_BYTES_PER_SECOND, usualPeak / TIMES_THE_OTHERS);
     }
 
     /** A flush and a round trip wait for a core several times, so where cores are scarce their times tell of little else. */
@@ -184,9 +198,13 @@ public final class SlowNodes {
         };
     }
 
-    /** The median, which of two is the slower. */
     private static long usualMicros(Resource resource, List<Latencies> nodes) {
-        return nodes.stream().mapToLong(node -> node.micros(resource)).sorted().toArray()[nodes.size() / 2];
+        return median(nodes, node -> node.micros(resource));
+    }
+
+    /** Of two, the higher. */
+    private static long median(List<Latencies> nodes, ToLongFunction<Latencies> figure) {
+        return nodes.stream().mapToLong(figure).sorted().toArray()[nodes.size() / 2];
     }
 
     private static List<Latencies> others(NodeId node, Map<NodeId, Latencies> all) {

@@ -47,6 +47,7 @@ final class Link implements Connection.Listener {
     private final List<Waiting> awaitingConnection = new ArrayList<>();
     private final SendBudget.Account bytesAwaitingConnection = SendBudget.OF_THIS_HEAP.open(this::giveUpWaiting);
     private final AtomicLong broken = new AtomicLong();
+    private final ByteCounter bytes = new ByteCounter();
 
     private volatile boolean silent;
     private volatile boolean refused;
@@ -93,6 +94,10 @@ final class Link implements Connection.Listener {
         return broken.get();
     }
 
+    Traffic traffic() {
+        return bytes.total();
+    }
+
     CompletableFuture<Message> call(Message request) {
         var reply = new CompletableFuture<Message>();
         submit(reply, () -> {
@@ -108,7 +113,8 @@ final class Link implements Connection.Listener {
         return written;
     }
 
-    void peerCalled() {
+    void peerCalled(Channel accepted) {
+        bytes.watch(accepted);
         loop.execute(() -> {
             ticksOfHope = HOPE_TICKS;
             dial();
@@ -198,6 +204,7 @@ final class Link implements Connection.Listener {
                     protected void initChannel(Channel dialled) {
                         dialled.pipeline().addLast(attempt);
                         encryption.dialled().accept(dialled);
+                        bytes.watch(dialled);
                     }
                 })
                 .connect(peer.address(), peer.transportPort());

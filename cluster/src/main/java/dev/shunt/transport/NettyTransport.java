@@ -107,7 +107,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     protected void initChannel(SocketChannel channel) {
                         var caller = new Caller(clusterId, founding, self, services, peer -> {
                             strangers.forget(channel);
-                            peerCalled(peer);
+                            peerCalled(peer, channel);
                         });
                         channel.pipeline()
                                 .addLast(new IdleStateHandler(0, 0, ABANDONED_SECONDS), new Connection(caller));
@@ -219,6 +219,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public Traffic trafficWith(NodeId peer) {
+        Link link = links.get(peer);
+        return link == null ? Traffic.NONE : link.traffic();
+    }
+
+    @Override
     public long brokenConnections(NodeId peer) {
         Link link = links.get(peer);
         return link == null ? 0 : link.brokenConnections();
@@ -242,10 +248,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return link;
     }
 
-    private void peerCalled(NodeId peer) {
+    private void peerCalled(NodeId peer, SocketChannel channel) {
         Link link = links.get(peer);
         if (link != null) {
-            link.peerCalled();
+            link.peerCalled(channel);
         }
     }
 

@@ -34,6 +34,11 @@ public interface Transport {
         return false;
     }
 
+    /** What this node's sockets to the peer have carried so far. */
+    default Traffic trafficWith(NodeId peer) {
+        return Traffic.NONE;
+    }
+
     /** How many connections have broken so far. Whatever was passed to {@link #send} just before may be lost. */
     long brokenConnections(NodeId peer);
 

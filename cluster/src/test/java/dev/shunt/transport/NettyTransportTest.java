@@ -55,6 +55,25 @@ class NettyTransportTest {
     }
 
     @Test
+    void bothEndsCountTheBytesOfCallsThatGoEitherWay() {
+        NettyTransport a = start(A);
+        NettyTransport b = start(B);
+        a.serve(ECHO, (_, _) -> completedFuture(new byte[4_000_000]));
+        b.serve(ECHO, (_, _) -> completedFuture(new byte[2_000_000]));
+        // What comes in one read with the greeting is not yet known to be that peer's.
+        a.call(B, WHO, 0).join();
+        b.call(A, WHO, 0).join();
+
+        a.call(B, ECHO, new byte[1_000_000]).join();
+        b.call(A, ECHO, new byte[8_000_000]).join();
+
+        assertThat(List.of(a.trafficWith(B).sent(), b.trafficWith(A).received()))
+                .allSatisfy(bytes -> assertThat(bytes).isBetween(5_000_000L, 5_100_000L));
+        assertThat(List.of(b.trafficWith(A).sent(), a.trafficWith(B).received()))
+                .allSatisfy(bytes -> assertThat(bytes).isBetween(10_000_000L, 10_100_000L));
+    }
+
+    @Test
     void nodesOfDifferentFoundingsRefuseEachOther() {
         var earlier = new AtomicReference<>(Founding.parse("known a b"));
         NettyTransport a = start(A, () -> Founding.parse("known c d"));

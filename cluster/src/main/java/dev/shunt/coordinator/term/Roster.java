@@ -1,8 +1,10 @@
 package dev.shunt.coordinator.term;
 
+import dev.shunt.health.LateReports;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.health.SlowNodes;
+import dev.shunt.health.Throughput;
 import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -44,9 +46,6 @@ public final class Roster {
 
     private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(100);
 
-    /** A node that had merely paused would count as down by then. */
-    private static final Duration LONGEST_BETWEEN_REPORTS = Duration.ofMillis(3_500);
-
     private final LeaderTerm term;
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
@@ -59,6 +58,7 @@ public final class Roster {
 
     private final Map<NodeId, Told> told = new HashMap<>();
     private final SlowNodes slow = new SlowNodes();
+    private final LateReports lateReports = new LateReports();
 
     private Duration nextComparison;
     private FileCopies files = FileCopies.NONE;
@@ -81,6 +81,7 @@ public final class Roster {
         lastHeard.put(node, term.loop().now());
         lastAsked.put(node, askedAt);
         slow.heard(node, report.slowIn(), askedAt);
+        heard(node, report.latencies().throughput());
         if (before == null || slow.isNews(node, report.latencies())) {
             // A coordinator that is itself slow may run only for a moment at a time.
             nextComparison = term.loop().now();
@@ -91,13 +92,18 @@ public final class Roster {
         }
     }
 
+    public void heard(NodeId node, Throughput throughput) {
+        lateReports.heard(node, throughput, term.loop().now());
+    }
+
     /** Compares the nodes' speeds. */
     public void review() {
         Duration now = term.loop().now();
         if (now.compareTo(nextComparison) >= 0) {
             nextComparison = now.plus(COMPARISON_INTERVAL);
             var latencies = new TreeMap<NodeId, Latencies>();
-            up.forEach((node, report) -> latencies.put(node, latenciesOf(node, report)));
+            up.forEach((node, report) ->
+                    latencies.put(node, lateReports.assumed(node, report.latencies(), lastAsked.get(node), now)));
             slow.review(latencies, now);
         }
     }
@@ -267,14 +273,6 @@ public final class Roster {
                                 term.state().published().epoch(),
                                 term.ledger().latest().epoch()),
                         Retention::and);
-    }
-
-    /** A clogged link also holds up the report that would tell of it. One that has just come may be as old as its question. */
-    private Latencies latenciesOf(NodeId node, Report report) {
-        Duration overdue = term.loop().since(lastAsked.get(node));
-        return overdue.compareTo(LONGEST_BETWEEN_REPORTS) > 0
-                ? report.latencies().withNetwork(overdue)
-                : report.latencies();
     }
 
     private long cutLinks(NodeId node, Set<NodeId> among) {

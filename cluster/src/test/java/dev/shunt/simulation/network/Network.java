@@ -7,6 +7,7 @@ import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ public final class Network {
     private final SortedMap<NodeId, SimulatedTransport> transports = new TreeMap<>();
     private final Set<Route> cuts = new HashSet<>();
     private final Map<NodeId, Duration> delays = new HashMap<>();
+    private final Map<NodeId, Pipe> outbound = new HashMap<>();
+    private final Map<NodeId, Pipe> inbound = new HashMap<>();
+    private final Map<Route, Long> carried = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
     private Function<Object, Duration> cost = _ -> Duration.ZERO;
 
@@ -77,6 +81,12 @@ public final class Network {
         delays.put(node, delay);
     }
 
+    /** From now on the node's link carries this much each way. Only messages that are plain bytes have a size. */
+    public void cap(NodeId node, long bytesPerSecond) {
+        outbound.computeIfAbsent(node, _ -> new Pipe(world)).setRate(bytesPerSecond);
+        inbound.computeIfAbsent(node, _ -> new Pipe(world)).setRate(bytesPerSecond);
+    }
+
     /** From now on each request takes this much longer to carry out. */
     public void chargeFor(Function<Object, Duration> work) {
         cost = work;
@@ -113,7 +123,33 @@ public final class Network {
         return weather.get();
     }
 
-    void carry(NodeId from, NodeId to, Runnable arrive) {
+    Traffic traffic(NodeId of, NodeId with) {
+        return new Traffic(
+                carried.getOrDefault(new Route(of, with), 0L), carried.getOrDefault(new Route(with, of), 0L));
+    }
+
+    void carry(NodeId from, NodeId to, Object message, Runnable arrive) {
+        if (from.equals(to)) {
+            travel(from, to, arrive);
+            return;
+        }
+        int bytes = message instanceof byte[] body ? body.length : 0;
+        Runnable counted = () -> {
+            carried.merge(new Route(from, to), (long) bytes, Long::sum);
+            arrive.run();
+        };
+        through(outbound.get(from), bytes, () -> travel(from, to, () -> through(inbound.get(to), bytes, counted)));
+    }
+
+    private static void through(Pipe ifCapped, int bytes, Runnable passed) {
+        if (ifCapped == null) {
+            passed.run();
+        } else {
+            ifCapped.pass(bytes, passed);
+        }
+    }
+
+    private void travel(NodeId from, NodeId to, Runnable arrive) {
         boolean late = !from.equals(to) && world.chance(weather().lateness());
         Duration more = from.equals(to)
                 ? Duration.ZERO

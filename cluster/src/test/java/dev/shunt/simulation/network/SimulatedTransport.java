@@ -11,6 +11,7 @@ import dev.shunt.storage.DiskShortage;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Traffic;
 import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
@@ -63,7 +64,8 @@ public final class SimulatedTransport implements Transport {
         connection.expect(result, endpoint.name());
         transmit(to, endpoint, request, (reply, failure) -> {
             if (!isLost(to)) {
-                network.carry(to, self(), () -> thread.execute(() -> settle(connection, result, reply, failure)));
+                network.carry(
+                        to, self(), reply, () -> thread.execute(() -> settle(connection, result, reply, failure)));
             }
         });
         return result;
@@ -92,6 +94,11 @@ public final class SimulatedTransport implements Transport {
     @Override
     public boolean isRefusedBy(NodeId peer) {
         return !network.at(peer).process().isAlive();
+    }
+
+    @Override
+    public Traffic trafficWith(NodeId peer) {
+        return network.traffic(self(), peer);
     }
 
     @Override
@@ -151,13 +158,13 @@ public final class SimulatedTransport implements Transport {
             return;
         }
         Q sent = copy(endpoint.request(), request);
-        network.carry(self(), to, () -> network.at(to).receive(self(), endpoint, sent, answer));
+        network.carry(self(), to, sent, () -> network.at(to).receive(self(), endpoint, sent, answer));
         if (world.chance(network.weather().doubling())) {
             world.count("network: doubled");
             world.after(
                     world.upTo(world.chance(0.5) ? LATEST_COPY : Duration.ZERO),
                     () -> network.carry(
-                            self(), to, () -> network.at(to).receive(self(), endpoint, sent, (_, _) -> {})));
+                            self(), to, sent, () -> network.at(to).receive(self(), endpoint, sent, (_, _) -> {})));
         }
     }
 

@@ -1,0 +1,59 @@
+# Telling a busy link from a slow one
+
+**Problem.** On 40 machines with no fault injected, all shards went back to a checkpoint 13 times in 17 minutes of migrations, and 873M rows
+were read again. Eight times a node's network was called slow, most often on the two fullest nodes, within seconds of a migration's start. Five
+times leaders were moved back afterwards. The network's canary is a round trip, and that waits behind all that the cluster itself has sent.
+Moving a hot shard only fills the next node's link.
+
+## Reproducing it
+The simulation's network had delays and no bandwidth, so it could not show this. It now has a queue for each direction of a capped link.
+`BusyLinkTest` sends streams of bytes through it, in place of a real shuffle. Of its first 15 cases, 12 failed.
+
+`promises/probes/busy_link_called_slow.py` has real processes and a real migration: 400 MB join one key, over links of 200 Mbit/s. Its first two forms showed nothing.
+- With the cap on the loopback device, and BBR, the queue stayed at 120 kB for each sender, or 20 ms. It took a queue on another device, and Reno, to get 80 to 140 ms.
+- With five nodes, the hot node and its two replicas are a majority, so their round trips become the usual ones. It took eight. That is why small clusters hardly saw it.
+
+| Build | False alarms | Returns to a checkpoint | The migration, s | A link that then falls to 20 Mbit/s is found after, s |
+|---|--:|--:|--:|--:|
+| `3e0d3305` | 4 | 6 | 92.9 | 3.9 |
+| With the link's rate, and overdue reports judged by the coordinator's own connection | 1 | 2 | 83.1 | 3.9 |
+| With the rate sent unasked | 0 | 0 | 50.6 | 4.3 |
+
+These are single runs, with eight nodes on four cores of a busy machine. The first has the pattern of the 40 machines: the verdict followed the hot
+shard from node to node, and two of the six returns only moved leaders back. So moving back needed no change of its own.
+
+The promise check's `slow` held with seed 4471, at a load of 59 on 32 cores. Its four verdicts were those of its four faults, and the two capped links were found
+after about 9 s, by their round trips. The old build was not run with that seed.
+
+## Three causes
+1. **The node's own link is full.** Each node now reports the bytes a second that its sockets carry, beside its round trip.
+2. **The two peers that it times are full.** The others were asked only after 250 ms, which is far over the mark, and this node carries too little to be excused.
+   In simulation it was called slow together with them. After a long round trip it now turns to the next two.
+3. **The probe waits in the coordinator's socket.** That holds up to 4 MB of the shuffle, and gets one sender's share of the link. So the report is overdue.
+
+## What is a normal rate
+| Option | Verdict |
+|---|---|
+| A higher mark for round trips | The queue grows with the number of senders, and a capped link's is no longer |
+| No verdicts during a migration | A slow node does most harm then |
+| What the other links carry now | Epochs wait for the slow link, so all carry as little as it does |
+| A canary for bandwidth | It would clog the link that it is meant to find, and a token bucket lets a short burst through |
+| A fifth of the most that the other nodes have received, and at least 80 Mbit/s | Chosen. Loads and checkpoints show a link's capacity for nothing |
+
+Only the last was built. A fifth is the same five times that makes any canary slow. The floor is for a cluster that has never carried much. It is a judgment:
+eight times the fastest link that the checks cap, and under a full link of 100 Mbit/s.
+
+## What failed
+The first fix for overdue reports took the last report's rate, limited to what the coordinator's own connection carried, times the number of senders. It passed in
+simulation, and gave a false alarm on real processes: 7.6 MB/s, for a link that carried 25. The last report can be from before the shuffle, and a
+report is overdue just when that connection gets less than its share. Only the node knows its rate, and the way back from it is free, so it now sends that unasked.
+
+A connection of its own for probes would also do. It was not built, as finding dead nodes rests on the probe sharing the fate of the other calls.
+
+## Costs, and what is not known
+- A link that only adds delay is not found while it carries a normal rate. It is once the delay has brought the rate down. This was not measured, as the machine's kernel has no `netem`.
+- A busy node whose link fails is believed for up to 1.5 s more. In simulation it loses its shards within 5 s.
+- A node that fills a sound link by fetching replicas no longer counts as slow, and so no longer fetches in small pieces.
+- The 40 machines were not run again, and nobody measured their links' rates. Their tunnels take cores, so a link may have carried under a fifth of its best,
+  and would then still count as slow. The verdict now logs both rates.
+- A disk that the node's own spills hold up could be blamed in the same way. That has not been seen, and is unchanged.
