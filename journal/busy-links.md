@@ -22,8 +22,13 @@ The simulation's network had delays and no bandwidth, so it could not show this.
 These are single runs, with eight nodes on four cores of a busy machine. The first has the pattern of the 40 machines: the verdict followed the hot
 shard from node to node, and two of the six returns only moved leaders back. So moving back needed no change of its own.
 
-The promise check's `slow` held with seed 4471, at a load of 59 on 32 cores. Its four verdicts were those of its four faults, and the two capped links were found
-after about 9 s, by their round trips. The old build was not run with that seed.
+The promise check's `slow` held with seed 4471, at a load of 59 on 32 cores. Its four verdicts were those of its four faults.
+`3e0d3305` was run with the same seed, at a load of 112, and broke P3 with a lag of 11.1 s. So the two runs compare only roughly:
+
+| Capped link | `3e0d3305` | Now |
+|---|---|---|
+| A follower's, at 500 kbit/s | Called slow after 5 s | Lost its shards after 4 s, as silent, and called slow after 9 s |
+| The coordinator's, at 1 Mbit/s | Called slow after 9 s | Called slow after 9 s |
 
 ## Three causes
 1. **The node's own link is full.** Each node now reports the bytes a second that its sockets carry, beside its round trip.
