@@ -39,6 +39,10 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A failover on a busy cluster](failover-under-load.md)
 - [Finding a slow node, and moving its work](slow-nodes.md)
 - [Nodes join and leave by changing one word in the ledger](membership.md)
+- [Noticing a ledger that has gone its own way](ledger-digests.md)
+- [A lost zone, and then a restart](three-of-five.md)
+- [Replicas stay at home through an absence](stand-ins.md)
+- [Telling a busy link from a slow one](busy-links.md)
 
 ## The planner
 - [Knowing state by what it holds](normal-form.md)
@@ -70,6 +74,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What a change costs before it does any work](fixed-cost-of-a-change.md)
 - [The command line's start-up counts toward time to live](command-start-up.md)
 - [A read's tail was waiting for a core, and then for the collector](tail-latency.md)
+- [Views that a rehearsal does not reach are compared on real keys](spot-checks.md)
+- [A folder without a base may undo only its author's migrations](undoing-a-colleagues-migration.md)
 
 ## The engine and its state
 - [All views advance together, one epoch at a time](one-barrier-for-all-views.md)
@@ -85,6 +91,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [RocksDB as a store that only ingests](storage-rocksdb.md)
 - [Checkpoints and compaction took as much as the epochs](background-work.md)
 - [Evaluating expressions with closures](expression-evaluator.md)
+- [The interfaces of the next engine](engine-interfaces.md)
 
 ## Writes and sources
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
@@ -96,12 +103,17 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What a DELETE by key counts](counting-a-blind-delete.md)
 - [Large writes travel as files](loads-as-files.md)
 - [Other writers go on beside a large load](writes-beside-a-large-load.md)
+- [Debezium's transactions are committed by their ends](debezium-by-its-ends.md)
+- [Sources keep a checked contract](sources-keep-a-contract.md)
 
 ## Running a cluster
 - [Backups are text, and a restore fills the views afterwards](backup.md)
 - [Upgrades without a stop: records that grow, and a feature level](feature-levels.md)
 - [The console: laid out on the node, and watched without the log](console.md)
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
+- [Converting the folders of released builds](converting-released-folders.md)
+- [Reading released folders](reading-released-folders.md)
+- [Deleting what kept old builds running](deleting-old-levels.md)
 
 ## Security
 - [TLS between nodes uses BoringSSL](tls-provider.md)
@@ -123,6 +135,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Setting aside views that cannot be kept fresh](setting-views-aside.md)
 - [Counting and cancelling the work of queries](supervising-queries.md)
 - [Aggregates and top-N on the shards, and descending scans without a reverse iterator](queries-on-the-shards.md)
+- [Which rows may fail a view](which-rows-may-fail.md)
 
 ## Bugs
 How each showed, its cause, its fix, its test and what the fix cost. The letters and numbers are those of the findings at `40f579d`.
@@ -274,6 +287,8 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)
 - [`lag_seconds` left out the time without a coordinator](bug-lag-after-an-election.md)
 - [A cluster was not `healthy` for as long as a backfill computed](bug-unhealthy-during-a-build.md)
+- [A `--first-start` that was left in a script](bug-first-start-left-in-a-script.md)
+- [A large `COPY` overwrote later writes](bug-copy-overwrote-later-writes.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
