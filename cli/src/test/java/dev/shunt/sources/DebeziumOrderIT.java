@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,7 @@ class DebeziumOrderIT {
 
     private final Map<String, String> settings = new HashMap<>(KafkaConnect.FAITHFUL);
     private long clock = System.currentTimeMillis();
+    private boolean awaitsEachRecord = true;
 
     @BeforeAll
     static void start() throws IOException {
@@ -101,6 +103,33 @@ class DebeziumOrderIT {
         change(1, 2, "a", 1, "c", 2, "x");
         awaitRows("a 1 x", "a 2 x", "b 1 y");
         eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+    }
+
+    @Test
+    void aLongBacklogWaitsBehindAStalledPartitionAndThenLandsInWholeTransactions() throws Exception {
+        int last = 80_000;
+        followAfterASnapshot();
+        awaitsEachRecord = false;
+        for (int transaction = 2; transaction <= last; transaction++) {
+            if (transaction > 2) {
+                change(transaction, 1, "a", 0, "c", transaction, "x");
+            }
+            send("b", 0, transaction, logged(transaction, 1, 2, "c", transaction, "x"));
+            end(transaction, "a", 1, "b", 1);
+        }
+        producer.flush();
+        rig.await("source", State.STREAMING, "transaction 2 waits for 1 of its changes");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        change(2, 1, "a", 1, "c", 2, "x");
+
+        var seen = new HashSet<List<String>>();
+        String counts = "SELECT (SELECT count(*) FROM a_%1$s), (SELECT count(*) FROM b_%1$s)".formatted(name);
+        eventually(() -> {
+            seen.addAll(rig.query(counts));
+            assertThat(seen).contains(List.of("" + last, "" + last));
+        });
+        assertThat(seen).allMatch(both -> both.getFirst().equals(both.getLast()));
     }
 
     @Test
@@ -532,13 +561,17 @@ class DebeziumOrderIT {
                             .formatted(counts[at], counts[at + 1]));
         }
         String value = "{\"status\":\"%s\",\"id\":\"%s\",\"data_collections\":[%s]}".formatted(status, id, tables);
-        producer.send(new ProducerRecord<>(name + ".transaction", 0, ++clock, null, value))
-                .get();
+        produce(name + ".transaction", 0, null, value);
     }
 
     private void send(String table, int partition, Integer id, String value) throws Exception {
-        producer.send(new ProducerRecord<>(
-                        topic(table), partition, ++clock, id == null ? null : "{\"id\":" + id + "}", value))
-                .get();
+        produce(topic(table), partition, id == null ? null : "{\"id\":" + id + "}", value);
+    }
+
+    private void produce(String topic, int partition, String key, String value) throws Exception {
+        var sent = producer.send(new ProducerRecord<>(topic, partition, ++clock, key, value));
+        if (awaitsEachRecord) {
+            sent.get();
+        }
     }
 }

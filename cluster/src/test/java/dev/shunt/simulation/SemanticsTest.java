@@ -73,8 +73,67 @@ class SemanticsTest {
     }
 
     @Test
+    void andBuildOnlyThoseAgainThatUseTheirZone() {
+        var rehearsal = new Rehearsal(1);
+        rehearsal.cluster.traffic.stop();
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        List<StoreId> others = derivedStores(rehearsal);
+        rehearsal.await(
+                rehearsal.cluster.operator.addView(
+                        "daily",
+                        "SELECT DISTINCT (TIMESTAMPTZ '2025-06-01 18:30+00' + amount * INTERVAL '1 day') AT TIME ZONE 'Asia/Almaty' FROM orders"));
+        // Its check for overflow uses no zone.
+        StoreId zoned = pin(rehearsal)
+                .catalog()
+                .relations()
+                .get("daily")
+                .stores()
+                .findFirst()
+                .orElseThrow();
+        var zones = new HashMap<>(OWN.zones());
+        zones.put("asia/almaty", zones.get("asia/bishkek"));
+
+        failOverFrom(new Semantics(OWN.version(), zones), rehearsal);
+
+        assertThat(derivedStores(rehearsal)).containsAll(others).doesNotContain(zoned);
+        assertThat(unreadableIn(pin(rehearsal))).isEmpty();
+    }
+
+    @Test
     void aViewThatWasPlannedOtherwiseIsPlannedAgain() {
         assertIsPlannedAgain(new Rehearsal(1), _ -> false);
+    }
+
+    /** As in a graph without stores. In any other, the rebuild of those plans all views again. */
+    @Test
+    void soItIsWithNothingSetAsideThoughTheFirstAttemptIsRolledBack() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        GraphVersion right = addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", rehearsal);
+        var first = new AtomicBoolean(true);
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void committed(Commit commit) {
+                if (commit.entry().step() instanceof Step.BeginMigration(Migration migration, var _)
+                        && migration.submission().token().contains("outdated-")
+                        && first.getAndSet(false)) {
+                    cluster.audits.migrations().cancelling(migration.id());
+                    cluster.log.replay(
+                            new Entry(cluster.log.term(), new Step.RollBack(migration.id(), "it was cancelled", 0)));
+                }
+            }
+        });
+
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.AdoptSemantics(OWN, true)));
+        rehearsal.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.log.witness().semantics()).contains(new Step.AdoptSemantics(OWN, false));
+        assertThat(pin(rehearsal).catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
+        assertThat(cluster.state().journal().history().entries())
+                .filteredOn(ended -> ended.token().contains("outdated-"))
+                .extracting(ended -> ended.report().phase())
+                .containsExactlyInAnyOrder(Phase.ROLLED_BACK, Phase.DONE);
     }
 
     @Test
