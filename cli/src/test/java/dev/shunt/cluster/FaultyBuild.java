@@ -13,12 +13,17 @@ import javax.tools.ToolProvider;
 
 /**
  * This release with two planted bugs. While a file exists, {@code reverse} gives its argument as it is, so that wrong rows are
- * stored. And the planner reads {@link #MISREAD} as {@code + 1}, so that its plan is wrong.
+ * stored. And the planner reads {@link #MISREAD} as {@code + 1}, so that its plan is wrong. A coordinator
+ * that finds the file {@link #crashTrigger} deletes it, and dies as it begins to compare views on real keys.
  */
 final class FaultyBuild {
     static final String MISREAD = "/* misread */";
 
     private FaultyBuild() {}
+
+    static Path crashTrigger(Path trigger) {
+        return trigger.resolveSibling("crash");
+    }
 
     /** Gives its launcher. */
     static Path buildIn(Path home, Path trigger) throws IOException {
@@ -34,8 +39,21 @@ final class FaultyBuild {
                 "reader.read(desired.stream().map(file -> new SourceFile(file.path(), file.text().replace(\"%s\", \"+ 1\"))).toList(), meter)"
                         .formatted(MISREAD),
                 home);
+        String check = plant(
+                "cluster/src/main/java/dev/shunt/coordinator/migration/SpotCheckRun.java",
+                "Result check() {",
+                "Result check() { if (new java.io.File(\"%s\").delete()) Runtime.getRuntime().halt(1);"
+                        .formatted(crashTrigger(trigger)),
+                home);
         String[] arguments = {
-            "-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path"), function, planner
+            "-proc:none",
+            "-d",
+            classes.toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            function,
+            planner,
+            check
         };
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))
                 .isZero();

@@ -50,16 +50,24 @@ class WrongRowsIT {
     static Path folder;
 
     private static Path trigger;
+    private static Path launcher;
     private static LocalCluster cluster;
 
     @BeforeAll
     static void start() throws IOException, SQLException {
         trigger = folder.resolve("trigger");
-        cluster = LocalCluster.start(FaultyBuild.buildIn(folder.resolve("build"), trigger), folder, 1);
-        cluster.apply(GRAPH);
-        execute(IntStream.range(0, SALES)
-                .mapToObj("(%d, 1, 1, 'ab')"::formatted)
-                .collect(Collectors.joining(",", "INSERT INTO sales VALUES ", "")));
+        launcher = FaultyBuild.buildIn(folder.resolve("build"), trigger);
+        cluster = LocalCluster.start(launcher, folder, 1);
+        load(cluster);
+    }
+
+    private static void load(LocalCluster target) throws SQLException {
+        target.apply(GRAPH);
+        execute(
+                target,
+                IntStream.range(0, SALES)
+                        .mapToObj("(%d, 1, 1, 'ab')"::formatted)
+                        .collect(Collectors.joining(",", "INSERT INTO sales VALUES ", "")));
     }
 
     @AfterAll
@@ -149,6 +157,22 @@ class WrongRowsIT {
     }
 
     @Test
+    void norDoesItIfTheCoordinatorDiesInTheCheck(@TempDir Path ownFolder) throws IOException, SQLException {
+        try (var three = LocalCluster.start(launcher, ownFolder, 3)) {
+            load(three);
+            Path wrong = three.graph(
+                    GRAPH + "CREATE MATERIALIZED VIEW huge AS SELECT shop FROM by_shop WHERE n > 16999 " + MISREAD);
+            Path crash = Files.createFile(FaultyBuild.crashTrigger(trigger));
+
+            Result applied = three.shunt("apply", wrong.toString(), "--yes");
+
+            assertThat(crash).doesNotExist();
+            assertThat(applied.exit()).as("%s", applied).isEqualTo(Exit.ROLLED_BACK);
+            assertThat(applied.out()).contains("on real rows the new huge differs from its SQL");
+        }
+    }
+
+    @Test
     void applyNamesAViewThatNothingCouldCompare() {
         String empty = GRAPH + "CREATE MATERIALIZED VIEW vast AS SELECT shop FROM by_shop WHERE n > 1000000";
 
@@ -173,7 +197,11 @@ class WrongRowsIT {
     }
 
     private static void execute(String sql) throws SQLException {
-        try (Connection connection = cluster.connect(0)) {
+        execute(cluster, sql);
+    }
+
+    private static void execute(LocalCluster target, String sql) throws SQLException {
+        try (Connection connection = target.connect(0)) {
             Postgres.execute(connection, sql + "; FLUSH");
         }
     }

@@ -33,8 +33,13 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to compare a migration's unrehearsed views, at one point and within fixed limits. See journal/spot-checks.md. */
-record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, VersionReader reader) {
+/**
+ * One attempt to compare a migration's unrehearsed views, at one point and within fixed limits. See journal/spot-checks.md.
+ *
+ * @param afterFailover whether the shards have only just begun to serve again, and so answer slowly
+ */
+record SpotCheckRun(
+        Journal journal, RunningMigration running, Planner planner, VersionReader reader, boolean afterFailover) {
     private static final Logger LOG = LoggerFactory.getLogger(SpotCheckRun.class);
 
     /** The rows are the bound that is meant to apply. The time is for a join that pairs few of many rows, or a stuck shard. */
@@ -96,12 +101,13 @@ record SpotCheckRun(Journal journal, RunningMigration running, Planner planner, 
     private Optional<Throwable> compare(
             List<ViewDefinition> views, GraphVersion next, Snapshot snapshot, Map<String, SpotCheck.Outcome> outcomes) {
         Limit limit = running.migration().needsFilling() ? AFTER_A_BUILD : WITHOUT_A_BUILD;
+        Duration time = afterFailover ? AFTER_A_BUILD.time : limit.time;
         var check = new SpotCheck(snapshot, completeStores(next, snapshot), limit.rows);
         var tasks = new ArrayList<Callable<SpotCheck.Outcome>>();
         views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), check.compare(view))));
         try (ExecutorService threads = Executors.newFixedThreadPool(
                 VIEWS_AT_ONCE, Thread.ofPlatform().name("spot-check").daemon().factory())) {
-            return threads.invokeAll(tasks, limit.time.toMillis(), TimeUnit.MILLISECONDS).stream()
+            return threads.invokeAll(tasks, time.toMillis(), TimeUnit.MILLISECONDS).stream()
                     .filter(task -> task.state() == Future.State.FAILED)
                     .map(Future::exceptionNow)
                     .findFirst();

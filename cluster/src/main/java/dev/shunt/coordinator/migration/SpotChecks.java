@@ -9,6 +9,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.VersionReader;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class SpotChecks {
     /** A check that keeps losing its point must not keep a change from ending. */
     private static final int MOST_ATTEMPTS = 5;
 
+    /** An edit that builds nothing may be what lets the shards serve again, so it waits for them no longer than this. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     /** A migration that is planned again has other stores, and so takes other numbers. */
     private record PlanId(long migration, int nextFreeNumber) {
         static PlanId of(RunningMigration running) {
@@ -46,6 +50,7 @@ public final class SpotChecks {
     private final Set<PlanId> passed = new HashSet<>();
     private final Map<PlanId, Integer> attempts = new HashMap<>();
     private final Map<PlanId, String> differences = new HashMap<>();
+    private final Map<PlanId, Duration> waitingSince = new HashMap<>();
 
     /** By migration, for as long as the history has it. */
     private final Map<Long, List<String>> undecided = new HashMap<>();
@@ -78,6 +83,7 @@ public final class SpotChecks {
         passed.removeIf(plan -> journal.running(plan.migration).isEmpty());
         attempts.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
         differences.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
+        waitingSince.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
         for (RunningMigration running : journal.running()) {
             PlanId plan = PlanId.of(running);
             if (lets(running) || underWay.contains(plan)) {
@@ -87,10 +93,17 @@ public final class SpotChecks {
                 rollBack(plan);
                 continue;
             }
-            var run = new SpotCheckRun(journal, running, planner, reader.orElseThrow());
-            // An edit that builds nothing may be what lets the shards serve again.
-            if (run.canRead(term.ledger().latest())
-                    && (serving || !running.migration().needsFilling())) {
+            if (!serving) {
+                Duration since =
+                        waitingSince.computeIfAbsent(plan, _ -> term.loop().now());
+                if (running.migration().needsFilling()
+                        || term.loop().since(since).compareTo(PATIENCE) < 0) {
+                    continue;
+                }
+            }
+            var run = new SpotCheckRun(
+                    journal, running, planner, reader.orElseThrow(), serving && waitingSince.containsKey(plan));
+            if (run.canRead(term.ledger().latest())) {
                 start(plan, run);
             }
         }
