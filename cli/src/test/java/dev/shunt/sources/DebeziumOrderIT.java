@@ -8,6 +8,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
  */
 class DebeziumOrderIT {
-    private static final int CASES = 30;
+    private static final int CASES = 40;
     private static final String LEFT_OUT = "__debezium_unavailable_value";
 
     @TempDir
@@ -47,6 +48,7 @@ class DebeziumOrderIT {
     private final String name = "c" + cases++;
 
     private final Map<String, String> settings = new HashMap<>(KafkaConnect.FAITHFUL);
+    private final Map<String, String> headers = new HashMap<>();
     private long clock = System.currentTimeMillis();
     private boolean awaitsEachRecord = true;
 
@@ -173,6 +175,77 @@ class DebeziumOrderIT {
         send("b", 0, 3, logged(2, 1, 12, "c", 3, "x"));
         send("b", 0, 4, logged(2, 2, 12, "c", 4, "x"));
         awaitRows("a 1 old", "b 1 old", "b 2 x", "b 3 x", "b 4 x");
+    }
+
+    @Test
+    void aRestartJustAfterABeginningStopsTheSourceUnlessTheFirstChangesAreSeenToCome() throws Exception {
+        followAfterASnapshot();
+        end(1);
+        begin(2);
+        restartConnector();
+        change(2, 1, "b", 0, "u", 1, "x");
+        end(2, "b", 1);
+        // It is within its transaction, and behind the earlier commit.
+        begin(3);
+        send("b", 0, 2, logged(3, 1, 210, "c", 2, "x"));
+        restartConnector();
+        send("a", 0, 2, logged(3, 1, 220, "c", 2, "x"));
+        end(3, "a", 1, "b", 1);
+        awaitRows("a 1 old", "a 2 x", "b 1 x", "b 2 x");
+
+        begin(4);
+        restartConnector();
+        send("b", 0, 1, logged(4, 1, 310, "u", 1, "second half"));
+        end(4, "b", 1);
+        rig.await("source", State.STOPPED, "started again within transaction 4");
+        assertThat(rows()).containsExactly("a 1 old", "a 2 x", "b 1 x", "b 2 x");
+
+        restartConnector();
+        snapshot(2, "b", 5, "last");
+        rig.admin.resetSource("source");
+        awaitRows("b 5 old");
+    }
+
+    @Test
+    void soItDoesIfThatTransactionThenEndsEmptyThoughTheSourceHasRestarted() throws Exception {
+        followAfterASnapshot();
+        end(1);
+        begin(2);
+        restartConnector();
+        end(2);
+        begin(3);
+        end(3);
+        send("b", 0, 9, null);
+        eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+        rig.declare(Map.of());
+        follow("a", "b");
+        change(4, 1, "b", 0, "u", 1, "x");
+        end(4, "b", 1);
+        rig.await("source", State.STOPPED, "started again within transaction 2");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+    }
+
+    @Test
+    void soItDoesIfOnlyTheEarlierRunHasSentThoseChanges() throws Exception {
+        followAfterASnapshot();
+        end(1);
+        begin(2);
+        change(2, 1, "a", 0, "u", 1, "x");
+        restartConnector();
+        send("b", 0, 1, logged(2, 1, 110, "u", 1, "x"));
+        end(2, "b", 1);
+        rig.await("source", State.STOPPED, "started again within transaction 2");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+    }
+
+    @Test
+    void soDoesAnUpdateOfAKeyThatHasOnlyItsDeletion() throws Exception {
+        followAfterASnapshot();
+        headers.put("__debezium.newkey", "{\"id\":2}");
+        change(1, 1, "b", 0, "d", 1, "");
+        end(1, "b", 1);
+        rig.await("source", State.STOPPED, "started again within transaction 1");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
     }
 
     @Test
@@ -544,6 +617,12 @@ class DebeziumOrderIT {
                 "source":{"txId":%1$d,"lsn":%3$d,"sequence":"[\\"%7$d\\",\\"%3$d\\"]","ts_ms":%1$d0000}}""".formatted(transaction, order, lsn, operation, id, v, 100 * (transaction - 1));
     }
 
+    private void restartConnector() {
+        clock += 100;
+        headers.put(
+                "__debezium.context.runId", "%08x-%04x-7000-8000-000000000000".formatted(clock >> 16, clock & 0xffff));
+    }
+
     private void begin(int transaction) throws Exception {
         boundary("BEGIN", transaction + ":1");
     }
@@ -569,7 +648,9 @@ class DebeziumOrderIT {
     }
 
     private void produce(String topic, int partition, String key, String value) throws Exception {
-        var sent = producer.send(new ProducerRecord<>(topic, partition, ++clock, key, value));
+        var record = new ProducerRecord<>(topic, partition, ++clock, key, value);
+        headers.forEach((header, text) -> record.headers().add(header, text.getBytes(StandardCharsets.UTF_8)));
+        var sent = producer.send(record);
         if (awaitsEachRecord) {
             sent.get();
         }

@@ -29,7 +29,6 @@ final class Demands {
             set("value.converter.replace.null.with.default", "false"),
             keep("decimal.handling.mode", "string", "precise"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
-            keep("snapshot.mode", "initial", "always", "when_needed"),
             keep("include.unknown.datatypes", "false"),
             keep("errors.tolerance", "none"),
             keep("event.processing.failure.handling.mode", "fail"),
@@ -45,10 +44,14 @@ final class Demands {
             set("interval.handling.mode", "string"),
             set("publish.via.partition.root", "true"),
             keep("slot.drop.on.stop", "false"),
+            // With "always" it reads on a slot that exists, and so each table at another moment.
+            keep("snapshot.mode", "initial", "when_needed"),
             keep("snapshot.isolation.mode", "serializable", "repeatable_read"));
 
-    private static final List<Demand> OF_MYSQL =
-            List.of(set("bigint.unsigned.handling.mode", "precise"), keep("inconsistent.schema.handling.mode", "fail"));
+    private static final List<Demand> OF_MYSQL = List.of(
+            set("bigint.unsigned.handling.mode", "precise"),
+            keep("snapshot.mode", "initial", "always", "when_needed"),
+            keep("inconsistent.schema.handling.mode", "fail"));
 
     /** These drop, alter or reroute records, in ways that only their authors know. */
     private static final Pattern FORBIDDEN =

@@ -21,12 +21,14 @@ final class Committer {
             long read,
             LogPoints commits,
             LogPoints uncounted,
-            Snapshots.Seen snapshots) {}
+            Snapshots.Seen snapshots,
+            Optional<Resumes.Pause> pause) {}
 
     private final Sink sink;
     private final List<OriginTable> tables;
     private final Ends ends;
     private final Snapshots snapshots;
+    private final Resumes resumes;
     private final Intake intake;
     /** Whether the sink has a part of a transaction. */
     private boolean isOpen;
@@ -36,11 +38,19 @@ final class Committer {
     private Offsets committed;
     private Map<TopicPartition, Long> committedOffsets = Map.of();
 
-    Committer(Sink sink, List<OriginTable> tables, Ends ends, Snapshots snapshots, Intake intake, Offsets committed) {
+    Committer(
+            Sink sink,
+            List<OriginTable> tables,
+            Ends ends,
+            Snapshots snapshots,
+            Resumes resumes,
+            Intake intake,
+            Offsets committed) {
         this.sink = sink;
         this.tables = tables;
         this.ends = ends;
         this.snapshots = snapshots;
+        this.resumes = resumes;
         this.intake = intake;
         this.committed = committed;
     }
@@ -73,7 +83,8 @@ final class Committer {
                 ends.offset(),
                 ends.commits(),
                 ends.uncounted(),
-                snapshots.seen()));
+                snapshots.seen(),
+                resumes.unjudged()));
     }
 
     /** All before the trouble is committed, and the sink drops the rest. */
@@ -115,6 +126,7 @@ final class Committer {
         Offsets.Topic transactions = ends.topic().offsets(moment.transactions, Optional.empty());
         return new Offsets(
                 topics,
-                Optional.of(new Offsets.Origin(transactions, moment.commits, moment.uncounted, moment.snapshots)));
+                Optional.of(new Offsets.Origin(
+                        transactions, moment.commits, moment.uncounted, moment.snapshots, moment.pause)));
     }
 }

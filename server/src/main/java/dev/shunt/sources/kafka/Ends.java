@@ -30,10 +30,14 @@ final class Ends {
             LogPoint commit,
             Map<String, Long> counts,
             Optional<Long> begunAgainMillis,
+            Optional<Overlap> overlap,
             long offset,
             long sentMillis) {}
 
-    private record Begun(OffsetAndMetadata first, Optional<Long> againMillis) {}
+    /** Of a transaction that was begun once, and that PostgreSQL's log has on both sides of the commit before it. */
+    record Overlap(long begunMillis, long earlierCommit) {}
+
+    private record Begun(OffsetAndMetadata first, Optional<Long> againMillis, Optional<Overlap> overlap) {}
 
     private final TopicLanes topic;
     private final String prefix;
@@ -149,8 +153,8 @@ final class Ends {
                 long skew = record.timestampType() == TimestampType.LOG_APPEND_TIME ? BROKERS_SKEW_MILLIS : 0;
                 begun.merge(
                         transaction,
-                        new Begun(place, Optional.empty()),
-                        (old, _) -> new Begun(old.first, Optional.of(record.timestamp() - skew)));
+                        new Begun(place, Optional.empty(), overlapOf(id, record.timestamp())),
+                        (old, _) -> new Begun(old.first, Optional.of(record.timestamp() - skew), Optional.empty()));
                 return Optional.empty();
             }
             LogPoint commit = LogPoint.ofCommit(id);
@@ -158,14 +162,30 @@ final class Ends {
                 begun.remove(transaction);
                 return Optional.empty();
             }
-            Optional<Long> again = Optional.ofNullable(begun.get(transaction)).flatMap(Begun::againMillis);
-            return Optional.of(
-                    new End(transaction, commit, countsIn(boundary), again, record.offset(), record.timestamp()));
+            Optional<Begun> beginning = Optional.ofNullable(begun.get(transaction));
+            return Optional.of(new End(
+                    transaction,
+                    commit,
+                    countsIn(boundary),
+                    beginning.flatMap(Begun::againMillis),
+                    beginning.flatMap(Begun::overlap),
+                    record.offset(),
+                    record.timestamp()));
         } catch (Unreadable why) {
             throw Halt.stopped(
                     "cannot read the record at %s: %s; delete the topic's records up to there, and run shunt reset-source"
                             .formatted(RowWriter.placeOf(record), why.getMessage()));
         }
+    }
+
+    private Optional<Overlap> overlapOf(String beginning, long sentMillis) {
+        if (LogPoint.transactionOf(beginning).equals(beginning)) {
+            return Optional.empty();
+        }
+        LogPoint first = LogPoint.ofCommit(beginning);
+        return Optional.ofNullable(commits.highest().get(first.stream()))
+                .filter(commit -> first.number() < commit)
+                .map(commit -> new Overlap(sentMillis, commit));
     }
 
     private Map<String, Long> countsIn(JsonNode end) {

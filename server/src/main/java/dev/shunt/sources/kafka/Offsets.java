@@ -67,8 +67,18 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
      * @param transactions how far the connector's topic of transactions has been read
      * @param commits all that have landed since the last complete snapshot
      * @param uncounted those of them that may have landed without some change, as their counts could not be met
+     * @param pause see {@link Resumes#unjudged}
      */
-    record Origin(Topic transactions, LogPoints commits, LogPoints uncounted, Snapshots.Seen snapshots) {}
+    record Origin(
+            Topic transactions,
+            LogPoints commits,
+            LogPoints uncounted,
+            Snapshots.Seen snapshots,
+            Optional<Resumes.Pause> pause) {
+        Origin {
+            pause = Objects.requireNonNullElse(pause, Optional.empty());
+        }
+    }
 
     /** Whichever table it was read into. */
     Optional<Topic> named(String topic) {

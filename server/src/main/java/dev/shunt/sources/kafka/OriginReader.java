@@ -43,6 +43,7 @@ final class OriginReader {
     private final Snapshots snapshots;
     private final List<OriginTable> tables = new ArrayList<>();
     private final Ends ends;
+    private final Resumes resumes;
     private final Intake intake;
     private final Committer committer;
     /** Whether some table has only offsets, from an earlier release or {@code follows = "topic"}. */
@@ -91,6 +92,7 @@ final class OriginReader {
                 snapshots)));
         ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
         ends = openEnds(origin);
+        resumes = new Resumes(origin.flatMap(Offsets.Origin::pause));
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
@@ -98,7 +100,7 @@ final class OriginReader {
                 Stream.concat(Stream.of(ends.topic()), tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
-        committer = new Committer(sink, tables, ends, snapshots, intake, committed);
+        committer = new Committer(sink, tables, ends, snapshots, resumes, intake, committed);
     }
 
     /** Empty if the table must be read from its topic's beginning. */
@@ -245,9 +247,7 @@ final class OriginReader {
         for (OriginTable table : active()) {
             long lacking = table.changes().lacking(end);
             isCounted &= lacking == 0;
-            // The table's topic is read from that snapshot on.
-            boolean isReplaced = ahead.isPresent() && end.sentMillis() < snapshots.sentMillis();
-            if (table.isExcusedFromCounts() || isReplaced) {
+            if (table.isExcusedFromCounts() || isReplaced(end)) {
                 continue;
             } else if (lacking > 0 && snapshot.isPresent() && snapshots.isComplete(snapshot.get())) {
                 // The connector has started over, and will never send the rest.
@@ -261,6 +261,7 @@ final class OriginReader {
                         .formatted(table.topic().name(), end.transaction(), OriginTable.TAKE_A_SNAPSHOT)));
             }
         }
+        requireNothingDropped(end);
         awaited = Optional.empty();
         ends.pass(isCounted);
         snapshots.noteSent(end.sentMillis());
@@ -271,6 +272,29 @@ final class OriginReader {
             tables.forEach(OriginTable::passPosition);
         }
         return Step.MADE;
+    }
+
+    private void requireNothingDropped(Ends.End end) {
+        List<OriginTable> counted = active().stream()
+                .filter(table -> !table.isExcusedFromCounts() && !isReplaced(end))
+                .toList();
+        Optional<String> doubtful = resumes.judge(
+                end,
+                counted.stream()
+                        .flatMap(table -> table.changes().firstTaken().stream())
+                        .toList());
+        for (OriginTable table : counted) {
+            if (doubtful.isPresent() || table.changes().isCutShort(end)) {
+                table.spoil(Halt.stopped(
+                        "the connector started again within transaction %s, at a place where Debezium can drop changes; %s"
+                                .formatted(doubtful.orElse(end.transaction()), OriginTable.TAKE_A_SNAPSHOT)));
+            }
+        }
+    }
+
+    /** Whether it lies before the snapshot from which the topics are read again. */
+    private boolean isReplaced(Ends.End end) {
+        return ahead.isPresent() && end.sentMillis() < snapshots.sentMillis();
     }
 
     /** Nothing of this round is left, but changes whose transactions have not ended. */
@@ -316,6 +340,7 @@ final class OriginReader {
             isInSnapshot = true;
             overInRound = Optional.empty();
             ends.startOver();
+            resumes.startOver();
             tables.forEach(OriginTable::beginSnapshot);
         }
         return Step.MADE;

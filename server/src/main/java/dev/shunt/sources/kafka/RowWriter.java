@@ -41,6 +41,10 @@ final class RowWriter {
         return "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset());
     }
 
+    static boolean leavesKey(ConsumerRecord<?, ?> deletion) {
+        return deletion.headers().lastHeader(NEW_KEY) != null;
+    }
+
     static boolean changesKey(ConsumerRecord<?, ?> creation) {
         return creation.headers().lastHeader(OLD_KEY) != null;
     }
@@ -59,7 +63,7 @@ final class RowWriter {
             case Effect.Upsert upsert when upsert.unchanged().isEmpty() -> write(record, upsert, upsert.row());
             case Effect.Upsert upsert -> write(record, upsert, rowBefore(record, value, upsert));
             case Effect.Delete delete -> {
-                if (value.payload().isObject() && record.headers().lastHeader(NEW_KEY) != null) {
+                if (value.payload().isObject() && leavesKey(record)) {
                     departed = rowIfFollowed(record, delete.key()).map(row -> new Departed(row, placeInLog(value)));
                 }
                 sink.add(target.delete(delete.key()));

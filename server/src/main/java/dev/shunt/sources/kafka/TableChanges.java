@@ -69,6 +69,9 @@ final class TableChanges {
 
     private long counted;
     private boolean reliesOnOrder;
+    private Optional<Change> firstTaken = Optional.empty();
+    /** How many updates of a key have had their deletion, and not yet their creation. */
+    private long halfMoved;
 
     /** {@code stopper} is told why the table can no longer equal its origin. */
     TableChanges(
@@ -165,6 +168,8 @@ final class TableChanges {
             first.repeats.add(change, earliest);
             if (isOf(earliest, end)) {
                 taken++;
+                firstTaken = firstTaken.isPresent() ? firstTaken : Optional.of(change);
+                halfMoved += RowWriter.leavesKey(change.record()) ? 1 : RowWriter.changesKey(change.record()) ? -1 : 0;
                 reliesOnOrder |= first.repeats.reliesOnOrder(change);
                 count(first, change, earliest, end.orElseThrow(), true);
             }
@@ -192,7 +197,23 @@ final class TableChanges {
         return reliesOnOrder && taken != end.counts().getOrDefault(topic.name(), 0L);
     }
 
+    /**
+     * Whether the connector is seen to have dropped some of this transaction as it started again: the second half of an update of a
+     * key, or its first changes, of which only the earlier run has sent some. See {@link Resumes}.
+     */
+    boolean isCutShort(Ends.End end) {
+        return halfMoved > 0
+                || (end.overlap().isPresent() && counted > end.counts().getOrDefault(topic.name(), 0L));
+    }
+
+    /** Of the transaction that is being taken. */
+    Optional<Change> firstTaken() {
+        return firstTaken;
+    }
+
     void endTransaction() {
+        firstTaken = Optional.empty();
+        halfMoved = 0;
         taken = 0;
         counted = 0;
         reliesOnOrder = false;

@@ -44,6 +44,7 @@ class ConnectorCheckTest {
             value.converter.schemas.enable=false              | set value.converter.schemas.enable=true.
             decimal.handling.mode=double                      | set decimal.handling.mode=string.
             snapshot.mode=no_data                             | set snapshot.mode=initial.
+            snapshot.mode=always                              | set snapshot.mode=initial.
             errors.tolerance=sesame                           | set errors.tolerance=none.
             transforms=flat                                   | remove transforms.
             column.mask.hash.SHA-256.with.salt.sesame=a.b.c   | remove column.mask.hash.SHA-256.with.salt.
