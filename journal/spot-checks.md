@@ -55,8 +55,11 @@ a lookup that leads to a join key with more rows than that. One of the 8 or 9 vi
 Bounded cost and a group of a million rows do not go together: that view is named, and only `verify` compares it.
 
 ## A failover used up the check's time
-On three nodes, the coordinator was killed as it began to check a metadata change with a planted wrong plan. The new one began its check at once, and spent the 0.5 s
-waiting for the shards, which served a second later. The view was named as undecided, and went live. After a build, or with a follower killed, the same plan was rolled back.
+On three nodes, the coordinator was killed as it began to check a metadata change with a planted wrong plan. The new one, on a machine at a load of 50,
+had compared nothing when the 0.5 s were over. The view was named as undecided, and went live. After a build, or with a follower killed, the same plan was rolled back.
+
+**Wrong guess:** that the time went into waiting for the shards. A test that kept them from serving for 2 s passed without the mend, so that wait does not count.
+One that slows the new coordinator's first comparison by a second tells the two builds apart.
 
 Now such a check waits for the shards, and then has a build's 5 s, as a new coordinator is cold. It waits at most 10 s, since the edit may be what lets them serve again.
 Trying every check again that runs out of time would also cover a node that hangs, but would make each slow check cost five times as much. Test: `WrongRowsIT`.

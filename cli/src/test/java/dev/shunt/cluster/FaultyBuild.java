@@ -14,7 +14,8 @@ import javax.tools.ToolProvider;
 /**
  * This release with two planted bugs. While a file exists, {@code reverse} gives its argument as it is, so that wrong rows are
  * stored. And the planner reads {@link #MISREAD} as {@code + 1}, so that its plan is wrong. A coordinator
- * that finds the file {@link #crashTrigger} deletes it, and dies as it begins to compare views on real keys.
+ * that finds the file {@link #crashTrigger} takes it, and dies as it begins to compare views on real keys. The next
+ * one then needs a second longer, as a cold one may.
  */
 final class FaultyBuild {
     static final String MISREAD = "/* misread */";
@@ -41,9 +42,14 @@ final class FaultyBuild {
                 home);
         String check = plant(
                 "cluster/src/main/java/dev/shunt/coordinator/migration/SpotCheckRun.java",
-                "Result check() {",
-                "Result check() { if (new java.io.File(\"%s\").delete()) Runtime.getRuntime().halt(1);"
-                        .formatted(crashTrigger(trigger)),
+                "check.compare(view)",
+                """
+                ((Callable<SpotCheck.Outcome>) () -> {
+                    var cold = new java.io.File("%1$s.cold");
+                    if (new java.io.File("%1$s").renameTo(cold)) Runtime.getRuntime().halt(1);
+                    if (cold.delete()) Thread.sleep(1000);
+                    return check.compare(view);
+                }).call()""".formatted(crashTrigger(trigger)),
                 home);
         String[] arguments = {
             "-proc:none",
