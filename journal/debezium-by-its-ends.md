@@ -29,6 +29,22 @@ Read in Debezium's source, and seen in its topics for PostgreSQL 15 and MySQL.
   then comes behind later changes. Such a topic must now have one partition. A counted truncation is told by the commits that have landed.
 - *Counts can always be demanded.* Not of records that retention or compaction has removed. So a reading from the beginning is one commit, and a flaw in it is forgiven if a complete snapshot follows.
 
+## Two snapshots that gave a wrong answer
+**One in which all the source's tables are empty** has no record in their topics. A complete snapshot begins a run of the connector, and each change names its run in a header; ends do not.
+So `SnapshotWatch` looks into the other topics before the first change of a run is taken, and every 5 s while the source rests. It reads each partition's last records, and more only where the run has changed.
+The first design emptied the tables. But a snapshot that was narrowed to other tables, by settings that have since been undone, has the very same records. So the source stops if a table had rows.
+
+**Rows in a partition that stalls.**
+| Option | Why not, or why |
+|---|---|
+| Wait until every partition has a later record | A quiet table would be `copying` for good. |
+| Ask Kafka Connect for its saved offsets, which follow the brokers' acknowledgements | It would prove the snapshot whole, but they are saved every 60 s by default, and a `connector` that is a file has none. Not built. |
+| Stop at a late row | Brokers answer some milliseconds apart, so ordinary snapshots would stop now and then. |
+| Let the late row land, as before | It is silent, and brings back a row that a truncation in another partition has removed. |
+| **Demand both marks of each table, and read all again at a late row** | In a topic of one partition the marks prove a table whole. A late row is logged and shown in `status`, and the source is `copying` until it has mended itself. |
+
+With `snapshot.max.threads` above 1, Debezium 3.7 marks the last row of the last chunk, while other threads may still be sending. That was read in its source, and the setting is refused.
+
 ## What was given up
 - Kafka's own transactions still need the batches, and so the client's inner classes (`BatchFetcher`, `Scout`). The public consumer shows neither producers nor markers. A source with a connector uses them only to tell compaction from markers.
 - After compaction has taken an unread record, a value that is left out stops the source. A search of the partition used to excuse some.

@@ -161,6 +161,15 @@ class DebeziumIT {
         connect.resume(name);
         rig.awaitRows("SELECT count(*) FROM stock", "2");
         assertThat(rig.query("TABLE emptied")).isEmpty();
+
+        connect.stop(name);
+        connect.forgetOffsets(name);
+        eventually(() -> assertThat(origin.slots("active")).containsExactly(List.of("f")));
+        origin.slots("pg_drop_replication_slot(slot_name)");
+        origin.execute("DELETE FROM stock; CREATE TABLE unfollowed AS SELECT 1 AS id");
+        connect.resume(name);
+        rig.await(name, State.STOPPED, "has no row of any of the source's tables");
+        assertThat(rig.query("TABLE stock")).hasSize(2);
     }
 
     @Test

@@ -460,7 +460,7 @@ class DebeziumOrderIT {
 
     @Test
     @ExpectedToFail(
-            value = "Debezium counts no snapshot's rows, so those of a stalled partition land after the rest",
+            value = "Debezium counts no snapshot's rows, so a stalled one without a mark is missed until it comes",
             withExceptions = AssertionError.class)
     void aSnapshotWaitsForAPartitionThatHasStalled() throws Exception {
         snapshot(1, "a", 1, "first");
@@ -474,17 +474,87 @@ class DebeziumOrderIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A snapshot in which all the source's tables are empty has no record in their topics",
-            withExceptions = AssertionError.class)
-    void aSnapshotOfEmptyTablesDeletesTheirRows() throws Exception {
+    void aSnapshotWaitsForATablesFirstRowThoughItHasTheLast() throws Exception {
+        snapshot(1, "a", 2, "true");
+        snapshot(1, "a", 3, "last");
+        follow("a");
+        rig.await("source", State.COPYING, "the connector's snapshot");
+        assertThat(rows()).isEmpty();
+
+        send("a", 1, 1, snapshotRow(1, 1, "first"));
+        awaitRows("a 1 old", "a 2 old", "a 3 old");
+        assertThat(rig.status("source").toString()).doesNotContain("came after");
+    }
+
+    @Test
+    void aRowThatComesAfterItsSnapshotIsReportedAndDoesNotOutliveATruncation() throws Exception {
         followAfterASnapshot();
+        send("a", 0, null, logged(1, 1, 1, "t", 0, ""));
+        end(1, "a", 1);
+        awaitRows("b 1 old");
+
+        send("a", 1, 2, snapshotRow(1, 2, "last_in_data_collection"));
+        rig.await("source", State.STREAMING, "came after the rest had landed");
+        change(2, 1, "b", 0, "u", 1, "x");
+        end(2, "b", 1);
+        awaitRows("b 1 x");
+    }
+
+    @Test
+    void aSnapshotOfEmptyTablesStopsTheSourceBeforeTheNextChangeUntilThereIsAnother() throws Exception {
+        followAfterASnapshot();
+        snapshotOnlyAnotherTable();
+        change(2, 1, "b", 0, "c", 2, "x");
+        end(2, "b", 1);
+        rig.await("source", State.STOPPED, "has no row of any of the source's tables");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        headers.put("__debezium.context.runId", "third");
+        snapshot(3, "b", 2, "last");
+        rig.admin.resetSource("source");
+        awaitRows("b 2 old");
+    }
+
+    @Test
+    void soItDoesInAFirstReading() throws Exception {
+        snapshot(1, "b", 1, "last");
+        snapshotOnlyAnotherTable();
+        change(2, 1, "b", 0, "c", 2, "x");
+        end(2, "b", 1);
+        follow("b");
+        rig.await("source", State.STOPPED, "has no row of any of the source's tables");
+    }
+
+    @Test
+    void andIfNoneOfTheSourcesTablesEverChangesAgain() throws Exception {
+        followAfterASnapshot();
+        snapshotOnlyAnotherTable();
+        rig.await("source", State.STOPPED, "has no row of any of the source's tables");
+    }
+
+    @Test
+    void butNotIfTheyHadNoRowsLeft() throws Exception {
+        snapshot(1, "b", 1, "last");
+        follow("b");
+        awaitRows("b 1 old");
+        change(5, 1, "b", 0, "d", 1, "");
+        end(5, "b", 1);
+        awaitRows();
+        snapshotOnlyAnotherTable();
+        change(2, 1, "b", 0, "c", 2, "x");
+        end(2, "b", 1);
+        awaitRows("b 2 x");
+    }
+
+    /** In a new run of the connector, and a later change hides its last row. */
+    private void snapshotOnlyAnotherTable() throws Exception {
+        headers.put("__debezium.context.runId", "second");
         broker.createTopic(topic("unfollowed"), 1);
         snapshot(2, "unfollowed", 1, "last");
-        change(1, 1, "b", 0, "c", 2, "x");
-        end(1, "b", 1);
-        eventually(() -> assertThat(rows()).contains("b 2 x"));
-        assertThat(rows()).containsExactly("b 2 x");
+        for (int order = 1; order <= 4; order++) {
+            change(1, order, "unfollowed", 0, "u", 1, "x");
+        }
+        end(1, "unfollowed", 4);
     }
 
     @Test
@@ -602,8 +672,12 @@ class DebeziumOrderIT {
     }
 
     private void snapshot(int number, String table, int id, String marker) throws Exception {
-        send(table, 0, id, """
-                {"op":"r","after":{"id":%d,"v":"old"},"source":{"snapshot":"%s","lsn":1,"txId":%d,"ts_ms":-1}}""".formatted(id, marker, number));
+        send(table, 0, id, snapshotRow(number, id, marker));
+    }
+
+    private static String snapshotRow(int number, int id, String marker) {
+        return """
+                {"op":"r","after":{"id":%d,"v":"old"},"source":{"snapshot":"%s","lsn":1,"txId":%d,"ts_ms":-1}}""".formatted(id, marker, number);
     }
 
     private void change(int transaction, int order, String table, int partition, String operation, int id, String v)

@@ -78,7 +78,9 @@ final class SourceRig implements AutoCloseable {
     }
 
     void awaitSame(Upstream upstream, String sql) {
-        eventually(() -> assertThat(query(sql)).isEqualTo(upstream.query(sql)));
+        eventually(() -> assertThat(query(sql))
+                .as(() -> admin.status().sources().toString())
+                .isEqualTo(upstream.query(sql)));
     }
 
     @Override

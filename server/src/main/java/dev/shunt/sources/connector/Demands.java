@@ -29,6 +29,8 @@ final class Demands {
             set("value.converter.replace.null.with.default", "false"),
             keep("decimal.handling.mode", "string", "precise"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
+            // Threads send a snapshot's last row before others.
+            keep("snapshot.max.threads", "1"),
             keep("include.unknown.datatypes", "false"),
             keep("errors.tolerance", "none"),
             keep("event.processing.failure.handling.mode", "fail"),

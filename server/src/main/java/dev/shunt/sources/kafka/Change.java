@@ -64,7 +64,7 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
         return runOf(record);
     }
 
-    private static Optional<String> runOf(ConsumerRecord<?, ?> record) {
+    static Optional<String> runOf(ConsumerRecord<?, ?> record) {
         return Optional.ofNullable(record.headers().lastHeader("__debezium.context.runId"))
                 .map(Header::value)
                 .map(bytes -> new String(bytes, StandardCharsets.UTF_8));

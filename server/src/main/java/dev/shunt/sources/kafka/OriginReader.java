@@ -7,11 +7,12 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +38,6 @@ final class OriginReader {
         NEEDS_A_ROUND
     }
 
-    private final Clients clients;
     private final Sink sink;
     private final String prefix;
     private final Snapshots snapshots;
@@ -46,6 +46,9 @@ final class OriginReader {
     private final Resumes resumes;
     private final Intake intake;
     private final Committer committer;
+    private final SnapshotWatch watch;
+    /** If present, it is why all tables are read again. */
+    private final Optional<LateRow> late;
     /** Whether some table has only offsets, from an earlier release or {@code follows = "topic"}. */
     private final boolean adopts;
     /** While the tables that are read again have not come up to the others, where those stand. */
@@ -57,11 +60,11 @@ final class OriginReader {
     /** The round in which the snapshot was first seen to be over. Its last rows in other partitions are in the next. */
     private Optional<Long> overInRound = Optional.empty();
 
-    private long lookedElsewhereAt = System.nanoTime() - TICK.toNanos();
     private Optional<String> awaited = Optional.empty();
 
-    OriginReader(SourceSpec.Kafka spec, Map<String, String> connector, Clients clients, Sink sink) {
-        this.clients = clients;
+    OriginReader(
+            SourceSpec.Kafka spec, Map<String, String> connector, Clients clients, Sink sink, Optional<LateRow> late) {
+        this.late = late;
         this.sink = sink;
         prefix = connector.get("topic.prefix");
         Offsets committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
@@ -69,7 +72,8 @@ final class OriginReader {
         sink.record()
                 .spec()
                 .tables()
-                .forEach((name, topic) -> starts.put(sink.target(name), startOf(committed, name, topic)));
+                .forEach((name, topic) -> starts.put(
+                        sink.target(name), startOf(committed, name, topic).filter(_ -> late.isEmpty())));
         boolean goesOn = starts.values().stream().anyMatch(Optional::isPresent);
         Optional<Offsets.Origin> origin = committed
                 .origin()
@@ -78,7 +82,7 @@ final class OriginReader {
         snapshots =
                 new Snapshots(connector, origin.map(Offsets.Origin::snapshots).orElse(Snapshots.Seen.NONE));
         if (adopts) {
-            snapshots.noteBegun();
+            snapshots.adopt();
         }
         var holes = new Holes(clients.fetcher(), clients.consumer());
         starts.forEach((target, start) -> tables.add(new OriginTable(
@@ -101,6 +105,9 @@ final class OriginReader {
                         .toList(),
                 sink::currentAtMillis);
         committer = new Committer(sink, tables, ends, snapshots, resumes, intake, committed);
+        var followed = new HashSet<>(sink.record().spec().tables().values());
+        followed.add(transactionTopic());
+        watch = new SnapshotWatch(clients, prefix, followed, snapshots, ends);
     }
 
     /** Empty if the table must be read from its topic's beginning. */
@@ -202,6 +209,13 @@ final class OriginReader {
         if (isInSnapshot) {
             return continueSnapshot();
         }
+        Optional<Change> held = first(this::isHeld);
+        if (held.filter(snapshots::isOfLastComplete).isPresent()) {
+            throw new LateRow(held.get());
+        } else if (held.isPresent() && watch.found().isEmpty()) {
+            watch.lookBefore(held.get());
+            return Step.MADE;
+        }
         Optional<Change> snapshot = nextSnapshot();
         long before = snapshot.map(Change::sentMillis).orElse(Long.MAX_VALUE);
         Optional<Ends.End> end = ends.nextBefore(before);
@@ -218,16 +232,22 @@ final class OriginReader {
                             || (change.sentMillis() < before
                                     && end.isPresent()
                                     && table.changes().lacking(end.get()) > 0));
-            if (!table.changes().takeUpTo(end, ends, isDue, !table.isExcusedFromCounts())) {
+            if (!table.changes().takeUpTo(end, ends, isDue, this::isHeld, !table.isExcusedFromCounts())) {
                 return Step.NEEDS_RECORDS;
             }
         }
-        if (!nextSnapshot().equals(snapshot)) {
+        if (!nextSnapshot().equals(snapshot) || !first(this::isHeld).equals(held)) {
             return Step.MADE;
         } else if (end.isPresent()) {
             return finish(end.get(), snapshot);
         }
         return snapshot.isPresent() ? beginSnapshot(snapshot.get()) : rest();
+    }
+
+    /** Whether this is a row of the snapshot that has been committed, or may lie behind one that has not been begun. */
+    private boolean isHeld(Change change) {
+        return (catchingUpTo.isEmpty() && snapshots.isOfLastComplete(change))
+                || (ahead.isEmpty() && watch.holdsBack(change));
     }
 
     /** When the first change was sent that waits for its transaction's end. */
@@ -304,14 +324,14 @@ final class OriginReader {
                 .findFirst()
                 .map(table -> "changes in %s wait for their transaction's end in %s"
                         .formatted(table.topic().name(), transactionTopic()));
-        if (catchingUpTo.isPresent()
+        boolean awaitsTheFirst = catchingUpTo.isPresent()
                 && !snapshots.hasBegun()
-                && tables.stream().allMatch(OriginTable::hasItsBeginning)) {
-            if (!isOver(() -> isFinishedElsewhere(_ -> true))) {
-                awaited = Optional.of("it waits for the connector's first snapshot or transaction");
-                return Step.NEEDS_A_ROUND;
-            }
-            snapshots.noteBegun();
+                && tables.stream().allMatch(OriginTable::hasItsBeginning);
+        if (ahead.isEmpty() && watch.lookIfDue(awaitsTheFirst)) {
+            return Step.MADE;
+        } else if (awaitsTheFirst) {
+            awaited = Optional.of("it waits for the connector's first snapshot or transaction");
+            return Step.NEEDS_A_ROUND;
         }
         // The rows at a position that has only offsets may be a part of the transaction that is awaited.
         endTransaction(!adopts || catchingUpTo.isEmpty() || awaited.isEmpty());
@@ -319,7 +339,7 @@ final class OriginReader {
     }
 
     private Optional<Change> nextSnapshot() {
-        Optional<Change> first = Optional.empty();
+        Optional<Change> first = watch.found();
         for (OriginTable table : active()) {
             long before = first.map(Change::sentMillis).orElse(Long.MAX_VALUE);
             Optional<Change> own =
@@ -361,8 +381,13 @@ final class OriginReader {
         if (!intake.isSettled()) {
             return Step.NEEDS_RECORDS;
         }
+        if (overInRound.isEmpty() && !hasWholeSnapshot()) {
+            var _ = watch.lookIfDue(true);
+        }
         Optional<Change> next = nextSnapshot();
-        if (isOver(this::hasWholeSnapshot)) {
+        if (isOver()) {
+            boolean isBlank = tables.stream().allMatch(table -> table.share().isEmpty());
+            tables.forEach(table -> table.endSnapshot(isBlank));
             isInSnapshot = false;
             awaited = Optional.empty();
             endTransaction(catchingUpTo.isEmpty());
@@ -376,31 +401,28 @@ final class OriginReader {
     }
 
     private boolean hasWholeSnapshot() {
-        return tables.stream().allMatch(table -> table.share().mayBeWhole() || table.isExcusedFromCounts())
+        return tables.stream().allMatch(table -> table.share().mayBeWhole(table.topic()) || table.isExcusedFromCounts())
                 && (tables.stream().allMatch(table -> table.share().hasLast())
                         || tables.stream().anyMatch(table -> table.share().hasLastOfAll())
                         || ends.hasMore()
-                        || isFinishedElsewhere(snapshots.seen().complete()::equals));
+                        || snapshots.wasFoundLate()
+                        || watch.sawTheEnd());
     }
 
-    /** Whether this has held since an earlier round. */
-    private boolean isOver(BooleanSupplier holds) {
-        if (overInRound.isEmpty() && holds.getAsBoolean()) {
+    /** Whether the snapshot has been whole since an earlier round. */
+    private boolean isOver() {
+        if (overInRound.isEmpty() && hasWholeSnapshot()) {
             overInRound = Optional.of(intake.round());
             intake.hurry();
         }
         return overInRound.filter(round -> round < intake.round()).isPresent();
     }
 
-    private boolean isFinishedElsewhere(Predicate<String> isTheSnapshot) {
-        if (System.nanoTime() - lookedElsewhereAt < TICK.toNanos()) {
-            return false;
-        }
-        boolean found =
-                clients.withAnotherConsumer(consumer -> LastRecords.finishedSnapshots(consumer, prefix)).stream()
-                        .anyMatch(isTheSnapshot);
-        lookedElsewhereAt = System.nanoTime();
-        return found;
+    /** The earliest of all partitions' next records that pass this test. */
+    private Optional<Change> first(Predicate<Change> test) {
+        return active().stream()
+                .flatMap(table -> table.changes().first(test).stream())
+                .min(Comparator.comparingLong(Change::sentMillis));
     }
 
     private List<OriginTable> active() {
@@ -443,7 +465,9 @@ final class OriginReader {
                 .collect(Collectors.joining(", "));
         sink.report(
                 catchingUpTo.isPresent() || isInSnapshot ? State.COPYING : State.STREAMING,
-                awaited.orElse(last.size() + " partitions") + (absent.isEmpty() ? "" : "; no topic yet: " + absent),
+                awaited.orElse(last.size() + " partitions")
+                        + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
+                        + late.map(row -> "; " + row.getMessage()).orElse(""),
                 Optional.of(committer.lag(last)));
     }
 }

@@ -41,6 +41,10 @@ final class OriginTable {
     private boolean mayRepeat;
     private Optional<Halt> flaw = Optional.empty();
     private SnapshotShare share = new SnapshotShare();
+    /** About how many rows the changes since the last complete snapshot began have left, committed or not. */
+    private long rowsLeft;
+    /** Whether there were any as that snapshot began. */
+    private boolean hadRows;
 
     /** @param isReadAgain whether its rows are replaced by what the topic has */
     OriginTable(
@@ -142,6 +146,23 @@ final class OriginTable {
             flaw = Optional.empty();
             absent.forgetRows();
             sink.truncate(target);
+            hadRows |= rowsLeft > 0;
+            rowsLeft = 0;
+        }
+    }
+
+    /** @param isBlank whether no table of the source had a row in it, as in one that was narrowed by settings that are gone */
+    void endSnapshot(boolean isBlank) {
+        boolean isCommitted = !(isCatchingUp && isReadAgain);
+        hadRows = isBlank
+                && snapshots.covers(topic.name())
+                && ((isCatchingUp && hadRows) || (isCommitted && sink.holdsRows(target)));
+        if (hadRows) {
+            spoil(Halt.stopped(
+                    ("the connector's snapshot has no row of any of the source's tables, though %s had some; if they"
+                                    + " are all empty at the origin, delete their topics and run shunt reset-source, and"
+                                    + " otherwise %s")
+                            .formatted(target.name(), TAKE_A_SNAPSHOT)));
         }
     }
 
@@ -198,6 +219,13 @@ final class OriginTable {
             // A later snapshot has overtaken it.
             return;
         }
+        rowsLeft = switch (change.operation()) {
+            case "c", "r" -> rowsLeft + 1;
+            case "u" -> Math.max(rowsLeft, 1);
+            case "d" -> Math.max(rowsLeft - 1, 0);
+            case "t" -> 0;
+            default -> rowsLeft;
+        };
         staged.add(change);
         stagedBytes += Math.max(0, change.record().serializedValueSize());
     }

@@ -24,9 +24,16 @@ final class SnapshotShare {
         return hasLastOfAll;
     }
 
-    /** Whether it may be whole once the snapshot is over. The only row of the first table is marked just as the first. */
-    boolean mayBeWhole() {
-        return hasLast || rows == 0 || (rows == 1 && isFirstOfAll);
+    boolean isEmpty() {
+        return rows == 0;
+    }
+
+    /** Whether it may be whole once the snapshot is over. A table's only row has one mark, and compaction may take the first. */
+    boolean mayBeWhole(TopicLanes topic) {
+        if (rows <= 1) {
+            return rows == 0 || hasLast || isFirstOfAll;
+        }
+        return hasLast && (hasFirst || topic.cleanup().compacts());
     }
 
     /** The first row tells nothing of the other partitions, unless the snapshot is too young for retention. */

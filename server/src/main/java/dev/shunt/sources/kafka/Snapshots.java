@@ -22,8 +22,23 @@ final class Snapshots {
      * @param run the connector's, as of the last record
      * @param lastSentMillis when the last end or snapshot that has landed was sent
      */
-    record Seen(String complete, long sentMillis, String partial, long overlapMillis, String run, long lastSentMillis) {
-        static final Seen NONE = new Seen("", 0, "", 0, "", 0);
+    record Seen(
+            String complete,
+            long sentMillis,
+            String partial,
+            long overlapMillis,
+            String run,
+            long lastSentMillis,
+            Watched watched) {
+        static final Seen NONE = new Seen("", 0, "", 0, "", 0, new Watched("", 0));
+    }
+
+    /** Up to this time the connector's other topics hold no complete snapshot that was missed, and this was its run then. */
+    record Watched(String run, long millis) {
+        boolean isFollowedByTheRunOf(Change change) {
+            return change.sentMillis() > millis
+                    && change.run().filter(other -> !other.equals(run)).isPresent();
+        }
     }
 
     private final Map<String, String> settings;
@@ -33,6 +48,8 @@ final class Snapshots {
     private long overlapMillis;
     private String run;
     private long lastSentMillis;
+    private Watched watched;
+    private boolean wasFoundLate;
     /** Those that were sent up to then were judged by an earlier run. */
     private final long judgedMillis;
 
@@ -44,11 +61,28 @@ final class Snapshots {
         overlapMillis = seen.overlapMillis;
         run = seen.run;
         lastSentMillis = seen.lastSentMillis;
+        watched = seen.watched;
         judgedMillis = seen.lastSentMillis;
     }
 
     Seen seen() {
-        return new Seen(complete, sentMillis, partial, overlapMillis, run, lastSentMillis);
+        return new Seen(complete, sentMillis, partial, overlapMillis, run, lastSentMillis, watched);
+    }
+
+    Watched watched() {
+        return watched;
+    }
+
+    /** No complete snapshot that was missed lies before this change. */
+    void noteWatched(Change change) {
+        if (change.sentMillis() > watched.millis) {
+            watched = new Watched(change.run().orElse(watched.run), change.sentMillis());
+        }
+    }
+
+    /** Whether an end that was sent after the last complete one began has landed already. */
+    boolean wasFoundLate() {
+        return wasFoundLate;
     }
 
     /** Whether the connector is known to have got past its first snapshot. */
@@ -80,6 +114,9 @@ final class Snapshots {
         if (isComplete) {
             complete = id;
             sentMillis = first.sentMillis();
+            wasFoundLate = lastSentMillis > sentMillis;
+            noteWatched(first);
+            note(first);
         } else {
             partial = id;
         }
@@ -88,6 +125,9 @@ final class Snapshots {
 
     void note(Change change) {
         change.run().ifPresent(last -> run = last);
+        if (change.run().orElse("").equals(watched.run)) {
+            noteWatched(change);
+        }
         if (change.kind() instanceof Change.SnapshotRow) {
             overlapMillis =
                     Math.max(overlapMillis, change.writtenMillis() + (isOfLastComplete(change) ? 0 : READING_MILLIS));
@@ -95,8 +135,10 @@ final class Snapshots {
         }
     }
 
-    void noteBegun() {
+    /** For rows that are taken to be right, whichever snapshots there have been. */
+    void adopt() {
         noteSent(1);
+        watched = new Watched("", System.currentTimeMillis());
     }
 
     void noteSent(long millis) {
@@ -119,12 +161,15 @@ final class Snapshots {
                                         .matches()));
     }
 
-    boolean isComplete(Change first) {
-        boolean takesSignals = listed("signal.data.collection").findAny().isPresent()
+    boolean takesSignals() {
+        return listed("signal.data.collection").findAny().isPresent()
                 || listed("signal.enabled.channels").anyMatch(channel -> !channel.equals("source"));
+    }
+
+    boolean isComplete(Change first) {
         if (first.run().filter(run::equals).isPresent()) {
             return false;
-        } else if (!takesSignals || first.source().path("sequence").asText().startsWith("[null")) {
+        } else if (!takesSignals() || first.source().path("sequence").asText().startsWith("[null")) {
             return true;
         } else if (first.source().has("lsn") && listed("snapshot.mode").allMatch("initial"::equalsIgnoreCase)) {
             // It knows of an earlier commit, so it has its offsets, and only a signal makes it take another.

@@ -143,15 +143,17 @@ final class TableChanges {
      * Takes all changes up to this end, or up to the commits that have been passed, in their order.
      *
      * @param isDue tells which records that are not from the log may be taken now
+     * @param isHeld tells at which records a partition must wait, whatever they are
      * @param awaitsGaps whether a change must wait for those with lower numbers
      * @return false if a lane must be filled first
      */
-    boolean takeUpTo(Optional<Ends.End> end, Ends ends, Predicate<Change> isDue, boolean awaitsGaps) {
+    boolean takeUpTo(
+            Optional<Ends.End> end, Ends ends, Predicate<Change> isDue, Predicate<Change> isHeld, boolean awaitsGaps) {
         while (true) {
             Stream first = null;
             Change.Logged earliest = null;
             for (Stream stream : streams()) {
-                Optional<Change.Logged> next = nextLogged(stream, end, ends, isDue);
+                Optional<Change.Logged> next = nextLogged(stream, end, ends, isDue, isHeld);
                 if (!stream.lane.isSettled()) {
                     return false;
                 } else if (next.isPresent()
@@ -237,8 +239,8 @@ final class TableChanges {
 
     /** Deals with what lies before the partition's next new change from the log, as far as it may. */
     private Optional<Change.Logged> nextLogged(
-            Stream stream, Optional<Ends.End> end, Ends ends, Predicate<Change> isDue) {
-        for (; stream.head().isPresent(); stream.advance()) {
+            Stream stream, Optional<Ends.End> end, Ends ends, Predicate<Change> isDue, Predicate<Change> isHeld) {
+        for (; stream.head().filter(isHeld.negate()).isPresent(); stream.advance()) {
             Change change = stream.head().orElseThrow();
             // Compaction may have left a tombstone without its deletion, or a repeat without its first copy.
             boolean mayStandAlone = holes.mayHideOneBefore(change.record());

@@ -45,6 +45,7 @@ class ConnectorCheckTest {
             decimal.handling.mode=double                      | set decimal.handling.mode=string.
             snapshot.mode=no_data                             | set snapshot.mode=initial.
             snapshot.mode=always                              | set snapshot.mode=initial.
+            snapshot.max.threads=4                            | set snapshot.max.threads=1.
             errors.tolerance=sesame                           | set errors.tolerance=none.
             transforms=flat                                   | remove transforms.
             column.mask.hash.SHA-256.with.salt.sesame=a.b.c   | remove column.mask.hash.SHA-256.with.salt.
