@@ -19,6 +19,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [How the benchmark knows its answers are right](benchmark-checks.md)
 - [Eight modules, the field's words, and typed procedures](modules-and-names.md)
 - [Running the tests side by side](parallel-tests.md)
+- [A check of the tests that were replaced after `3e0d3305`](replaced-tests-checked.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)
@@ -289,6 +290,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A cluster was not `healthy` for as long as a backfill computed](bug-unhealthy-during-a-build.md)
 - [A `--first-start` that was left in a script](bug-first-start-left-in-a-script.md)
 - [A large `COPY` overwrote later writes](bug-copy-overwrote-later-writes.md)
+- [Debezium drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
