@@ -20,6 +20,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Eight modules, the field's words, and typed procedures](modules-and-names.md)
 - [Running the tests side by side](parallel-tests.md)
 - [A check of the tests that were replaced after `3e0d3305`](replaced-tests-checked.md)
+- [What spot checks and the other fixes after `3e0d3305` cost](cost-of-checks-before-the-swap.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)

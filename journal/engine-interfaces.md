@@ -26,7 +26,7 @@ a key's rows from those. `RecomputingJoin` does the same by nested loops. `Batch
 one runs among the stand-ins from its first day. Backfills already use the batch, the shapes and `FlowOperator`.
 
 ## What the tests showed
-- **Tiny sizes found no wrong row in today's engine,** in 400 seeds of `RandomDataflowTest` and the random tests against PostgreSQL.
+- **Tiny sizes found no wrong row in today's engine,** in 400 seeds of `RandomDataflowTest` and 250 new seeds of each of four random tests against PostgreSQL.
 - **They did make 4 of 300 seeds run for ever,** or for over 400 epochs. I suspected a deadlock. But that test crashes one epoch in ten, and a small heap lets an epoch store
   one block, so with blocks of one row the backfill began again and again. Crashes now end after a migration's 200th epoch, and a migration must end by its 5,000th.
 - **Each of the five flushes in `trace.files` is needed.** With any one taken out, `ReplicaFilesTest` fails for all three seeds.

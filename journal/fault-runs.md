@@ -69,3 +69,15 @@ between 30 and 160. So the times say little about speed.
 | `examples/larkspur` | `ac29bdc9` | 261756 | 0 | 0 | 1.8 | 1,078 |
 
 The run of 5M rows compared every table and view at the end, and no read during a change.
+
+## 8 January 2027: with the conversion, and replicas that stay at home
+
+Each was run once at `573ff2f9` with `--faults`, on 5 nodes and seven cores, at 200,000 rows and 2,000 changes/s.
+
+| Workload | Seed | Wrong | Short | Lag, s | Tables compared |
+|---|--:|--:|--:|--:|--:|
+| `parcels` | 344998 | 0 | 0 | 4.4 | 517 |
+| `larkspur` | 329999 | 0 | 0 | 5.7 | 1,077 |
+
+`DebeziumCrashIT` failed once in seven runs at a load of 65: its totals were right, but 45 s after the last kill it lacked 408 of 2,732 transfers. The cause is not known.
+It then passed nine runs of eight kills each at a load of about 30. A connector that [drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md) would stop the source, and so fail that test too.
