@@ -143,7 +143,7 @@ record KeyLookup(
                                 epoch, table, own.stream().map(located::get).toList()))));
         var present = new boolean[keys.size()];
         for (Map.Entry<NodeId, List<Integer>> own : places.entrySet()) {
-            boolean[] answer = answers.get(own.getKey()).get();
+            boolean[] answer = ShardReplies.await(own.getKey(), answers.get(own.getKey()), pins::isRelieved);
             for (int i = 0; i < answer.length; i++) {
                 present[own.getValue().get(i)] = answer[i];
             }

@@ -16,15 +16,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
 /** Takes pages from the shards' leaders in turn, with one request out to each, so that they all work at once. */
 final class RemoteScan implements RowCursor {
     private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
-
-    private static final long MILLIS_BETWEEN_LOOKS = 50;
 
     record Request(NodeId node, ToWorker.OpenScan scan) {}
 
@@ -100,15 +96,7 @@ final class RemoteScan implements RowCursor {
 
     private Page await(Pending next) {
         try {
-            while (true) {
-                try {
-                    return next.counted.get(MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS);
-                } catch (TimeoutException _) {
-                    if (isRelieved.test(next.node)) {
-                        throw lost(next.node, "it is slow or silent, and its shards have moved");
-                    }
-                }
-            }
+            return ShardReplies.await(next.node, next.counted, isRelieved);
         } catch (InterruptedException _) {
             throw CoordinatorLink.cancelled();
         } catch (ExecutionException failure) {
