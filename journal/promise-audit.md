@@ -963,3 +963,51 @@ The first is what the conversion is meant to do, so the judge now counts only th
 The second was a deadlock. A queued rebuild, or a queued change with a budget, keeps new large loads out until its turn. The import writes large loads, and
 the queue waits for the import. Our first guess was that any hold would do it, and a hold alone converted well: a migration that had begun loses its budget when
 it is queued again. An unfinished rebuild over 400,000 rows showed it on one node. The fixtures are too small for a large load; `LedgerTest` has the case.
+
+## 2027-01-08: the whole list at f1eca420
+
+Someone who wrote none of the code ran all 37 once, with `--seed 8317` and `--old` at `3e0d3305`, seven at a time, which took 10 minutes. Nothing else ran on the 32 cores, but the check alone took the load to 118.
+No limit was changed, and all of them finished. Later commits were not checked by this run.
+**There was no wrong answer and no lost write. 35 held, `slow` broke P10 and P49, and `crashes` broke P6.**
+
+| Scenario | Transactions | Reads | Changes | Longest wait to write, and to see, s | Result |
+|---|--:|--:|--:|---|---|
+| `slow` | 3,302 | 4,998 | 56 | 14.0, 7.0 | **P10 and P49 broken** (bl) |
+| `crashes` | 1,917 | 4,107 | 19 | 3.2, 3.8 | **P6 broken** (bm) |
+| `heavy` | 1,559 | 1,863 | 2 | 3.5, 3.6 | Held |
+| `mixture` | 1,826 | 3,320 | 13 | 6.6, 7.5 | Held |
+| `steps` | 4,412 | 3,395 | 4 | 3.6, 4.1 | Held |
+| `pauses` | 4,306 | 6,726 | 17 | 3.2, 2.9 | Held |
+| `storm` | 3,990 | 6,350 | 28 | 4.2, 4.7 | Held |
+| `team` | 3,323 | 5,714 | 16 | 4.0, 4.2 | Held |
+| `disks` | 1,325 | 2,179 | 14 | 3.1, 3.3 | Held |
+| `budgets` | 1,952 | 2,995 | 12 | 3.5, 3.4 | Held |
+| `members` | 994 | 2,270 | 8 | 4.1, 4.6 | Held |
+| `cuts` | 2,866 | 3,351 | 37 | 3.9, 4.0 | Held |
+| `large_faults` | 5,043 | 4,314 | 3 | 3.4, 4.2 | Held |
+| `upgrade` | 931 | 1,819 | 7 | 1.7, 2.2 | Held |
+| `large` | 8,399 | 6,409 | 0 | 2.1, 2.6 | Held |
+| `restores` | 529 | 1,070 | 5 | 2.8, 3.7 | Held |
+| `damage` | 654 | 1,209 | 12 | 4.2, 4.0 | Held |
+| `replaced` | 817 | 1,638 | 0 | 1.1, 0.9 | Held |
+| `full_disks` | 1,327 | 1,771 | 23 | 2.0, 2.0 | Held |
+| `elections` | 1,304 | 1,565 | 16 | 3.8, 2.1 | Held |
+| `vouch` | 863 | 1,406 | 15 | 2.0, 2.0 | Held |
+| `kafka` | 1,823 | 1,396 | 38 | 2.8, 4.2 | Held |
+| `access` | 3,524 | 1,918 | 0 | 3.7, 4.0 | Held |
+| `self_check` | 883 | 766 | 2 | 1.2, 1.5 | Held, and all 30 doctored records were caught |
+| Thirteen short probes | | | | | Held |
+
+**(bl) With a follower's link capped at 500 kbit/s, a writer on a healthy node waited 14.0 s.** Its transaction had a `DELETE` by key, and was sent 0.9 s after the cap. The capped node's shards moved 4.4 s after the cap.
+The healthy node's readers were released then, and its other writer committed 26 times before this one did. The likely cause is the one suspected in (aj): `KeyLookup` waited for the capped node's answer until that link fell silent,
+where a scan gives up once the node's shards have moved. That is from the code, as no stack was taken. `3e0d3305` has the same wait. 869c4efa changes it, and `slow` has not been run there.
+
+**(bm) The judge counted a finished backfill of a running sum as done again, in 6 of 31 checks.** We take this for an error of the judge, but it stands as broken, and the judge was not changed.
+After a kill, the view read 53,073 rows again, about the last second of its scan, and was still at it when the status showed the next backfill reading. The judge allows a second backfill that one range.
+But `earlier_loss` takes the allowance from the generation just before, and that one had lasted 2 s and scanned nothing. So it allowed no row. Without that generation's two samples it allows 229,680.
+
+The same migration resumed seven times, and in all read 878,256 of that view's 1,428,541 rows again. Three generations that had scanned for only 2 to 3 s each lost about all that they had read, up to 327,000 rows.
+The status does not say whether a range had been recorded in them, and the judge does not look at what is lost before a view's first backfill has ended. That was not traced further.
+
+**For comparison, both were run once on `3e0d3305`**, with the same seed and five cores each, at a load of only 36. Both held, so this does not show either breach there.
+But with the same cap, two writers of a healthy node waited 9.2 and 9.3 s, until about 8 s after the shards had moved.
