@@ -966,7 +966,7 @@ it is queued again. An unfinished rebuild over 400,000 rows showed it on one nod
 
 ## 2027-01-08: the whole list at f1eca420
 
-Someone who wrote none of the code ran all 37 once, with `--seed 8317` and `--old` at `3e0d3305`, seven at a time, which took 10 minutes. Nothing else ran on the 32 cores, but the check alone took the load to 118.
+Someone who wrote none of the code ran all 37 once, with `--seed 8317` and `--old` at `3e0d3305`, seven at a time, which took 10 minutes. The machine was otherwise mostly idle, and the load was up to 118 on 32 cores.
 No limit was changed, and all of them finished. Later commits were not checked by this run.
 **There was no wrong answer and no lost write. 35 held, `slow` broke P10 and P49, and `crashes` broke P6.**
 
