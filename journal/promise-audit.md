@@ -1000,7 +1000,7 @@ No limit was changed, and all of them finished. Later commits were not checked b
 
 **(bl) With a follower's link capped at 500 kbit/s, a writer on a healthy node waited 14.0 s.** Its transaction had a `DELETE` by key, and was sent 0.9 s after the cap. The capped node's shards moved 4.4 s after the cap.
 The healthy node's readers were released then, and its other writer committed 26 times before this one did. The likely cause is the one suspected in (aj): `KeyLookup` waited for the capped node's answer until that link fell silent,
-where a scan gives up once the node's shards have moved. That is from the code, as no stack was taken. `3e0d3305` has the same wait. 869c4efa changes it, and `slow` has not been run there.
+where a scan gives up once the node's shards have moved. That is from the code, as no stack was taken. `3e0d3305` has the same wait. 869c4efa changes it. There `slow`, `cuts` and `large` held with the same seed, at a load of 26, and the longest wait to write in `slow` was 6.5 s.
 
 **(bm) The judge counted a finished backfill of a running sum as done again, in 6 of 31 checks.** We take this for an error of the judge, but it stands as broken, and the judge was not changed.
 After a kill, the view read 53,073 rows again, about the last second of its scan, and was still at it when the status showed the next backfill reading. The judge allows a second backfill that one range.
