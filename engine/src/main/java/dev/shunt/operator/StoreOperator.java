@@ -2,28 +2,44 @@ package dev.shunt.operator;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps one derived store. A shard's state of the store is some traces, by name: one for each {@linkplain PartShape part} that has been
+ * Keeps one store. A shard's state of the store is some traces, by name: one for each {@linkplain PartShape part} that has been
  * added to, and any that the operator derives from those, such as a window's results. An empty map is an empty store.
  */
 public interface StoreOperator {
     /** What one of the store's inputs adds to its parts. It runs where the source's rows lie, ahead of the exchange. */
     List<BatchInput> inputs(StoreInput input);
 
-    /** @param additions what all shards sent to this one, by the name of the part. They may be far larger than memory */
-    Update apply(Map<String, Trace> before, Map<String, Trace> additions, WorkContext work);
+    /**
+     * @param additions what all shards sent to this one, by the name of the part. They may be far larger than memory
+     * @param columns those that the store's readers use. The changes have at least these and the key, and may leave out an update of others
+     */
+    Update apply(
+            Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work);
+
+    /** The same where nothing reads the changes, as for a backfill. Its cursor's rows mean nothing, and most operators read none. */
+    default Update attach(Map<String, Trace> before, Map<String, Trace> additions, RunStore runs, WorkContext work) {
+        return apply(before, additions, new BitSet(), runs, work);
+    }
+
+    /** A state that was kept for another shape of the store, or for the origin of a fork, without what this one does not name. */
+    default Map<String, Trace> adopt(Map<String, Trace> state) {
+        return state;
+    }
 
     /** Every weight is positive. A patch can make that of a part's row negative for a time, and such a row is not shown. */
     StoreRows rows(Map<String, Trace> state);
 
     /**
      * Gives the changes of the store's rows in the order of their keys: each old row with a negative weight, and each new one with a
-     * positive one. Nothing is written anywhere, so an update that is abandoned needs no undoing.
+     * positive one. No space is written, so an update that is abandoned needs no undoing.
      */
     interface Update extends BatchCursor {
         /** The new state, once the cursor has ended. */

@@ -1,5 +1,9 @@
 package dev.shunt.storage;
 
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -7,23 +11,59 @@ import java.util.Set;
  * earlier writes. One thread uses it at a time. Closing it forgets whatever no checkpoint holds.
  */
 public interface ShardState extends StateReader, AutoCloseable {
-    /** The spaces that were created or forked, and not dropped. */
-    Set<Integer> spaces();
+    /**
+     * Replaces a space's traces, and holds the space even if there are none. Their runs are on the heap, or come from this shard's
+     * spaces, open snapshots or {@link #runs}. So a fork is {@code put(fork, traces(origin))}.
+     */
+    default void put(Space space, Map<String, Trace> traces) {
+        throw new UnsupportedOperationException();
+    }
 
-    void create(int space);
+    /** Replaces a space's note, which every checkpoint saves whole. */
+    default void note(Space space, byte[] note) {
+        throw new UnsupportedOperationException();
+    }
+
+    default void drop(Space space) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** A new one, which the caller closes. */
+    default RunStore runs() {
+        throw new UnsupportedOperationException();
+    }
+
+    /** The spaces that were created or forked, and not dropped. */
+    default Set<Integer> spaces() {
+        throw new UnsupportedOperationException();
+    }
+
+    default void create(int space) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Creates a space with the contents of {@code origin}, without copying them. Both can then be written. */
-    void fork(int space, int origin);
+    default void fork(int space, int origin) {
+        throw new UnsupportedOperationException();
+    }
 
-    void drop(int space);
+    default void drop(int space) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Takes over both arrays. The value may be empty. */
-    void put(int space, byte[] key, byte[] value);
+    default void put(int space, byte[] key, byte[] value) {
+        throw new UnsupportedOperationException();
+    }
 
-    void delete(int space, byte[] key);
+    default void delete(int space, byte[] key) {
+        throw new UnsupportedOperationException();
+    }
 
     /** How many entries of this space were read and written since the state was opened. */
-    Usage usage(int space);
+    default Usage usage(int space) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Ends an epoch, does a bounded piece of folding forks away, and returns the state as it now stands. */
     StateSnapshot seal();

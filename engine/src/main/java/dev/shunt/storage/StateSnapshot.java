@@ -9,7 +9,9 @@ public interface StateSnapshot extends StateReader, AutoCloseable {
      * About how much is stored for the keys from {@code from} up to {@code until}, which is null for the end. It reads
      * no entries, so it counts old versions too, and is blind to anything smaller than a block of the disk.
      */
-    long approximateBytes(int space, byte[] from, byte[] until);
+    default long approximateBytes(int space, byte[] from, byte[] until) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
     void close();

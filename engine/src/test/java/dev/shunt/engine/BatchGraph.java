@@ -23,6 +23,7 @@ import dev.shunt.operator.StoreRows;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunStore;
 import dev.shunt.trace.RunWriter;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
@@ -113,7 +114,8 @@ final class BatchGraph {
             }
         }
         for (int shard = 0; shard < shardCount; shard++) {
-            StoreOperator.Update update = operator.apply(before.get(store.id()).get(shard), additions.get(shard), work);
+            StoreOperator.Update update = operator.apply(
+                    before.get(store.id()).get(shard), additions.get(shard), Batches.allColumns(), RunStore.HEAP, work);
             changes.get(store.id()).add(indexed(store, bounded(update)));
             var state = new HashMap<>(update.after());
             state.replaceAll((_, trace) -> merged(trace));

@@ -21,6 +21,7 @@ import dev.shunt.operator.StoreRows;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
+import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -66,7 +67,8 @@ final class RecomputingStore implements StoreOperator {
     }
 
     @Override
-    public Update apply(Map<String, Trace> before, Map<String, Trace> additions, WorkContext work) {
+    public Update apply(
+            Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
         var after = new HashMap<>(before);
         var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
         additions.forEach((name, added) -> {
