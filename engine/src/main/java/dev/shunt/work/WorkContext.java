@@ -16,6 +16,7 @@ public final class WorkContext implements AutoCloseable {
     private final String name;
     private final long mostBytes;
     private final Sizes sizes;
+    private final WorkMonitor monitor;
     private final LongAdder rowsRead = new LongAdder();
     private final LongAdder rowsWritten = new LongAdder();
 
@@ -26,7 +27,8 @@ public final class WorkContext implements AutoCloseable {
     private volatile boolean cancelled;
     private boolean closed;
 
-    private WorkContext(WorkContext parent, String name, long mostBytes, Sizes sizes) {
+    private WorkContext(WorkContext parent, String name, long mostBytes, Sizes sizes, WorkMonitor monitor) {
+        this.monitor = monitor;
         this.parent = parent;
         this.name = name;
         this.mostBytes = mostBytes;
@@ -35,12 +37,17 @@ public final class WorkContext implements AutoCloseable {
     }
 
     public static WorkContext ofNode(long bytes, Sizes sizes) {
-        return new WorkContext(null, "the node", bytes, sizes);
+        return new WorkContext(null, "the node", bytes, sizes, WorkMonitor.NONE);
     }
 
     /** @param work what it is for, as an error would name it: "the backfill of store 7" */
     public WorkContext child(String work, long limit) {
-        return new WorkContext(this, work, limit, sizes);
+        return child(work, limit, monitor);
+    }
+
+    /** The same, watched by another monitor, as are its own children. */
+    public WorkContext child(String work, long limit, WorkMonitor other) {
+        return new WorkContext(this, work, limit, sizes, other);
     }
 
     public Sizes sizes() {
@@ -49,7 +56,12 @@ public final class WorkContext implements AutoCloseable {
 
     /** An empty one, for something that grows and shrinks, such as a buffer. */
     public Reservation newReservation() {
-        return new Reservation();
+        return new Reservation(null);
+    }
+
+    /** @param indivisible work that fewer rows at a time would not make smaller: "a change to one of its partitions" */
+    public Reservation newReservation(String indivisible) {
+        return new Reservation(indivisible);
     }
 
     /** The bytes that this context and those below it hold. */
@@ -71,6 +83,16 @@ public final class WorkContext implements AutoCloseable {
         }
     }
 
+    /** Counts rows, or pairs of rows, that were looked at. Every loop that can multiply rows calls it, about once a batch. */
+    public void countSteps(long steps) {
+        monitor.countSteps(steps);
+    }
+
+    /** Fails now if so many steps, which are certain to be counted, would be too many. Others wait for as long as they would take. */
+    public void foreseeSteps(long steps) {
+        monitor.foreseeSteps(steps);
+    }
+
     public long rowsRead() {
         return rowsRead.sum();
     }
@@ -85,6 +107,11 @@ public final class WorkContext implements AutoCloseable {
     }
 
     public void check() {
+        checkNotCancelled();
+        monitor.check();
+    }
+
+    private void checkNotCancelled() {
         for (WorkContext each = this; each != null; each = each.parent) {
             if (each.cancelled) {
                 throw new WorkFailure.Cancelled(each.name);
@@ -119,9 +146,12 @@ public final class WorkContext implements AutoCloseable {
 
     /** Returns the context that has no room, or null once the bytes are taken. */
     private WorkContext take(long more) {
+        if (more == 0) {
+            return null;
+        }
         synchronized (lock) {
             if (more > 0) {
-                check();
+                checkNotCancelled();
                 for (WorkContext each = this; each != null; each = each.parent) {
                     if (more > each.mostBytes - each.bytes.get()) {
                         return each;
@@ -140,17 +170,26 @@ public final class WorkContext implements AutoCloseable {
 
     /** Some of a context's memory, for one thread at a time. Resize it before allocating. */
     public final class Reservation implements AutoCloseable {
+        private final String indivisible;
         private long held;
 
-        private Reservation() {}
+        private Reservation(String indivisible) {
+            this.indivisible = indivisible;
+        }
 
         /** @throws WorkFailure.OutOfMemory if there is no room; it then keeps its size */
         public void resize(long size) {
             WorkContext full = take(size - held);
             if (full != null) {
-                throw new WorkFailure.OutOfMemory(WorkContext.this, full, full.mostBytes);
+                throw new WorkFailure.OutOfMemory(
+                        WorkContext.this, full, full.mostBytes, isMostOf(size, full) ? indivisible : null);
             }
             held = size;
+        }
+
+        /** Otherwise other work has taken the memory. */
+        private static boolean isMostOf(long size, WorkContext full) {
+            return size > full.mostBytes / 4 * 3;
         }
 
         /** For work that can spill or evict instead. */
@@ -169,6 +208,7 @@ public final class WorkContext implements AutoCloseable {
     private final class Evaluation implements Supervision.Supervisor {
         private final Reservation ofRow;
         private final Reservation ofBatch;
+        private long allocatedAtFirst;
 
         Evaluation(Reservation ofRow, Reservation ofBatch) {
             this.ofRow = ofRow;
@@ -180,9 +220,15 @@ public final class WorkContext implements AutoCloseable {
             WorkContext.this.check();
         }
 
+        /**
+         * A function reserves for each long argument, though it may only read it. So what was reserved earlier counts only as far
+         * as the thread has since allocated anything.
+         */
         @Override
         public void reserve(long more) {
-            ofRow.resize(ofRow.held + more);
+            long allocated = monitor.allocatedBytes();
+            allocatedAtFirst = ofRow.held == 0 ? allocated : allocatedAtFirst;
+            ofRow.resize((allocated < 0 ? ofRow.held : Math.min(ofRow.held, allocated - allocatedAtFirst)) + more);
         }
 
         @Override

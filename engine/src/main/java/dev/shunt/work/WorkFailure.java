@@ -1,6 +1,7 @@
 package dev.shunt.work;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Ends a piece of work with no result. Recovery switches on the type, and the message is only for people. An expression that fails
@@ -25,10 +26,17 @@ public abstract sealed class WorkFailure extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         private final transient WorkContext limit;
+        private final String indivisible;
 
-        OutOfMemory(WorkContext needy, WorkContext limit, long mostBytes) {
+        OutOfMemory(WorkContext needy, WorkContext limit, long mostBytes, String indivisible) {
             super("%s needs more memory than the %d bytes of %s".formatted(needy, mostBytes, limit), null);
             this.limit = limit;
+            this.indivisible = indivisible;
+        }
+
+        /** Names the work if it alone is too large, however few rows are taken at a time. */
+        public Optional<String> indivisible() {
+            return Optional.ofNullable(indivisible);
         }
 
         /** The context that had no room: the work's own, one that it is a part of, or the node's. */
