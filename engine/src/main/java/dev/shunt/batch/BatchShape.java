@@ -12,8 +12,25 @@ import java.util.List;
  * How the batches of one trace are ordered, spread and added up.
  *
  * @param partitionWidth how many leading parts of the order decide a row's shard
+ * @param keyWidth how many leading parts a lookup usually gives. Runs keep filters of those, so a lookup by fewer is slower
  */
-public record BatchShape(RowOrder order, int width, int partitionWidth, Combine combine) {
+public record BatchShape(RowOrder order, int width, int partitionWidth, Combine combine, int keyWidth) {
+    /** A multiset is looked up by the parts that decide the shard, and other rows by their whole position. */
+    public BatchShape(RowOrder order, int width, int partitionWidth, Combine combine) {
+        this(
+                order,
+                width,
+                partitionWidth,
+                combine,
+                combine instanceof Combine.AddWeights
+                        ? partitionWidth
+                        : order.parts().size());
+    }
+
+    public BatchShape withKeyWidth(int parts) {
+        return new BatchShape(order, width, partitionWidth, combine, parts);
+    }
+
     /** How many of the last columns are totals. */
     public int totals() {
         return combine instanceof Combine.AddTotals(int columns) ? columns : 0;

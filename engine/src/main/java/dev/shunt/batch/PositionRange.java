@@ -7,12 +7,19 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The {@linkplain RowOrder positions} that start with a prefix, from some position on.
+ * The {@linkplain RowOrder positions} that start with a prefix, and lie between two bounds.
  *
  * @param start no position in the range is less. It is at least the prefix
+ * @param end every position in the range is less, unless this is empty
  */
-public record PositionRange(byte[] prefix, byte[] start) {
+public record PositionRange(byte[] prefix, byte[] start, byte[] end) {
+    private static final byte[] NO_END = {};
+
     public static final PositionRange ALL = within(new byte[0]);
+
+    public PositionRange(byte[] prefix, byte[] start) {
+        this(prefix, start, NO_END);
+    }
 
     public static PositionRange within(byte[] prefix) {
         return new PositionRange(prefix, prefix);
@@ -20,7 +27,23 @@ public record PositionRange(byte[] prefix, byte[] start) {
 
     /** The rest of this range after one of its positions, so that a scan can go on from there. */
     public PositionRange after(byte[] position) {
-        return new PositionRange(prefix, Arrays.copyOf(position, position.length + 1));
+        return from(Arrays.copyOf(position, position.length + 1));
+    }
+
+    /** The rest of this range from one of its keys or positions on. */
+    public PositionRange from(byte[] bound) {
+        return new PositionRange(prefix, bound, end);
+    }
+
+    /** The part of this range before one of its keys or positions. */
+    public PositionRange before(byte[] bound) {
+        return new PositionRange(prefix, start, bound);
+    }
+
+    public boolean contains(byte[] position) {
+        return Arrays.equals(position, 0, Math.min(prefix.length, position.length), prefix, 0, prefix.length)
+                && Arrays.compareUnsigned(position, start) >= 0
+                && (end.length == 0 || Arrays.compareUnsigned(position, end) < 0);
     }
 
     /** One for each distinct value of an order's first {@code keyWidth} parts among some rows, which are in that order. */

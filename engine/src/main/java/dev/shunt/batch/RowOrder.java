@@ -4,6 +4,7 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Columns;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  */
 public record RowOrder(List<Part> parts) {
     public sealed interface Part {
+        /** The one that it is made from, or -1. */
+        int column();
+
         void write(Columns rows, int row, ByteWriter out);
     }
 
@@ -40,6 +44,11 @@ public record RowOrder(List<Part> parts) {
 
     /** The number of columns, with which an encoded row starts. */
     public record Width(int columns) implements Part {
+        @Override
+        public int column() {
+            return -1;
+        }
+
         @Override
         public void write(Columns rows, int row, ByteWriter out) {
             out.writeVarLong(columns);
@@ -88,6 +97,40 @@ public record RowOrder(List<Part> parts) {
         var out = new ByteWriter();
         write(rows, row, out);
         return out.toByteArray();
+    }
+
+    /** The first so many parts, over a batch that has one column for each. */
+    RowOrder ofKeys(int width) {
+        var own = new Part[width];
+        for (int part = 0; part < width; part++) {
+            own[part] = switch (parts.get(part)) {
+                case Key key -> new Key(part, key.descending, key.nullsFirst);
+                case Exact _ -> new Exact(part);
+                case Width same -> same;
+            };
+        }
+        return new RowOrder(List.of(own));
+    }
+
+    /** For rows in this order: each row at which the first {@code width} parts change, from 0 on, and then the number of rows. */
+    public int[] keyStarts(int width, WeightedBatch rows) {
+        var starts = new int[rows.size() + 1];
+        int count = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            starts[count] = row;
+            count += row == 0 || compare(width, rows, row - 1, rows, row) != 0 ? 1 : 0;
+        }
+        starts[count] = rows.size();
+        return Arrays.copyOf(starts, count + 1);
+    }
+
+    /** Compares the first {@code width} parts of two rows, as when a key may go on from one batch into the next. */
+    public int compare(int width, WeightedBatch left, int leftRow, WeightedBatch right, int rightRow) {
+        var one = new ByteWriter();
+        var other = new ByteWriter();
+        writeLeading(width, left, leftRow, one);
+        writeLeading(width, right, rightRow, other);
+        return Arrays.compareUnsigned(one.array(), 0, one.size(), other.array(), 0, other.size());
     }
 
     /** Those that a position is made of. */

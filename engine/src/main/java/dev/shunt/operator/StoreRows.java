@@ -1,7 +1,10 @@
 package dev.shunt.operator;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.KeyedCursor;
+import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
@@ -15,4 +18,28 @@ public interface StoreRows {
      * @param columns the batches have at least these, and the key
      */
     BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work);
+
+    /**
+     * The rows of some keys. Rows that are looked up often should do better than this default, which reads a key at a time.
+     *
+     * @param columns the batches have these. Any others may be null, those of the key too
+     */
+    default KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+        return KeyedCursor.keyByKey(keys, range -> read(List.of(range), columns, work));
+    }
+
+    /** The rows of a trace, as they are. */
+    static StoreRows of(Trace trace) {
+        return new StoreRows() {
+            @Override
+            public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+                return trace.read(ranges, columns, work);
+            }
+
+            @Override
+            public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+                return trace.lookup(keys, columns, work);
+            }
+        };
+    }
 }

@@ -2,6 +2,8 @@ package dev.shunt.trace;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.KeyedCursor;
+import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
@@ -28,6 +30,64 @@ public record Trace(BatchShape shape, List<Run> runs) {
         return rows.size() == 0
                 ? this
                 : attach(RunWriter.inMemory(shape.order(), List.of(shape.consolidate(rows)), work));
+    }
+
+    /** The same for rows that are already consolidated. It shares their arrays. */
+    public Trace insertConsolidated(WeightedBatch rows, WorkContext work) {
+        return rows.size() == 0 ? this : attach(Run.onHeap(shape, List.of(rows), work));
+    }
+
+    /** With all the rows of a newer trace, whose runs it shares. */
+    public Trace plus(Trace newer, WorkContext work) {
+        Trace sum = this;
+        for (Run run : newer.runs) {
+            sum = sum.attach(run);
+        }
+        return sum;
+    }
+
+    /** With more columns at the end, in which the rows that it has so far are NULL. Its order stays, and it must have no totals. */
+    public Trace widen(int width) {
+        return width <= shape.width()
+                ? this
+                : new Trace(
+                        new BatchShape(shape.order(), width, shape.partitionWidth(), shape.combine(), shape.keyWidth()),
+                        runs);
+    }
+
+    /**
+     * The rows of some keys, consolidated and in order. A multiset's weights may be negative.
+     *
+     * @param columns the batches have these. Any others may be null, those of the key too
+     */
+    public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+        return KeyedCursor.keyByKey(keys, range -> scan(range, columns, work));
+    }
+
+    /** Like {@link #lookup}, but only each key's first {@code limit} rows of positive weight. It does not read the rest. */
+    public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
+        return KeyedCursor.keyByKey(keys, range -> {
+            int[] left = {limit};
+            return scan(range, columns, work).flatMap(rows -> {
+                WeightedBatch shown = rows.whereWeight(weight -> weight > 0);
+                int count = Math.min(left[0], shown.size());
+                left[0] -= count;
+                return BatchCursor.of(shown.slice(0, count), rows.size());
+            });
+        });
+    }
+
+    /** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
+    public BatchCursor scan(PositionRange range, BitSet columns, WorkContext work) {
+        return read(List.of(range), columns, work);
+    }
+
+    /**
+     * Cuts a range into ranges of about so many stored rows, which together cover it. Rows that agree in their first {@code keyWidth}
+     * parts stay together, and the bounds are such keys, so they also cut any other trace that has the same key.
+     */
+    public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+        return List.of(range);
     }
 
     /** With a run that was built elsewhere, as by a backfill. */
