@@ -175,6 +175,7 @@ final class ClusterSnapshot implements Snapshot {
             case Source.Unit _ -> IntStream.of(0);
             case Source.Stored stored -> shardsOf(store(stored.store()), keyPrefix);
             case Source.FedValues values -> shardsOf(store(values.store()), keyPrefix);
+            case Source.LookedUp lookedUp -> shardsOf(store(lookedUp.rows().store()), keyPrefix);
             case Source.Joined joined -> shardsOf(store(joined.left().store()), keyPrefix);
         };
     }

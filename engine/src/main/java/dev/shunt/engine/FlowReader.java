@@ -52,6 +52,7 @@ public final class FlowReader implements RowCursor {
                         projection,
                         StoreReader.of(stores.apply(id), projection.inputs()).scan(state, range));
             case Source.FedValues _ -> throw new IllegalArgumentException("Only an input can take " + flow.source());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined -> new FlowReader(projection, new Join(joined, stores).scan(state, range));
         };
     }

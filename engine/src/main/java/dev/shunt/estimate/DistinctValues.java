@@ -76,6 +76,7 @@ final class DistinctValues {
             case Source.Unit _, Source.FedValues _ -> OptionalDouble.empty();
             case Source.Stored(StoreId store) ->
                 OptionalDouble.of(surviving(new StoredColumn(store, read.index()), rows));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> ofJoined(join, read.index(), rows);
         };
     }

@@ -104,6 +104,7 @@ final class ExpectedContents {
             case Source.Unit _ -> Supply.of(Sample.UNIT);
             case Source.Stored(StoreId store) -> Supply.of(of(store), stepsToRead(store));
             case Source.FedValues values -> Supply.of(fedValues(values));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined -> join(joined);
         });
     }

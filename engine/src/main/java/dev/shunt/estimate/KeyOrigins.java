@@ -220,6 +220,7 @@ final class KeyOrigins {
         return switch (input.flow().source()) {
             case Source.Unit _ -> Optional.of(new KeyHistogram());
             case Source.Stored(StoreId store) -> ofStore(store, question);
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join when !question.exact -> ofJoin(join, question);
             case Source.Joined _, Source.FedValues _ -> Optional.empty();
         };

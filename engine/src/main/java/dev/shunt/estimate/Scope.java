@@ -188,6 +188,7 @@ public final class Scope {
             case Source.Unit _ -> List.of();
             case Source.Stored(StoreId store) -> List.of(store);
             case Source.FedValues values -> List.of(values.store());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined ->
                 List.of(joined.left().store(), joined.right().store());
         };

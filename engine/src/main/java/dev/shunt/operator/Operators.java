@@ -23,6 +23,7 @@ public final class Operators {
         switch (source) {
             case Source.Unit _, Source.Stored _, Source.FedValues _ -> throw new UnsupportedOperationException();
 
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined _ -> throw new UnsupportedOperationException();
         }
     }

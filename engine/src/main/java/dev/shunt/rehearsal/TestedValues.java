@@ -171,6 +171,7 @@ final class TestedValues {
         return switch (source) {
             case Source.Unit _, Source.FedValues _ -> Set.of();
             case Source.Stored(StoreId store) -> originsOf(new StoredColumn(store, column));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> {
                 int leftWidth = join.left().columns().size();
                 Source.Side side = column < leftWidth ? join.left() : join.right();

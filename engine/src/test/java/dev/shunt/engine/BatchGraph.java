@@ -174,6 +174,7 @@ final class BatchGraph {
                 Trace part = moment.get(values.store()).get(shard).get(partOf(values));
                 yield part == null ? NONE : withCanonicalKeys(part);
             }
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> operatorOf(join).rows(id -> rows(new Source.Stored(id), moment, shard));
         };
     }
@@ -189,6 +190,7 @@ final class BatchGraph {
                         Batches.of(Batches.difference(
                                 list.apply(rows(source, after, shard)), list.apply(rows(source, before, shard)))),
                         work.sizes().batchRows());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join ->
                 operatorOf(join)
                         .changes(

@@ -5,12 +5,14 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Home;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Values;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,8 +35,16 @@ final class Oracle {
     private final Map<StoreId, Store> stores = new HashMap<>();
     private final Map<StoreId, List<List<Object>>> contents = new HashMap<>();
 
-    /** {@code tables} gives each table's rows as they were written. */
+    private final int shardCount;
+
+    /** For a dataflow without homes, or where those are not compared. */
     Oracle(Dataflow dataflow, Function<StoreId, List<List<Object>>> tables) {
+        this(dataflow, tables, 3);
+    }
+
+    /** {@code tables} gives each table's rows as they were written. */
+    Oracle(Dataflow dataflow, Function<StoreId, List<List<Object>>> tables, int shardCount) {
+        this.shardCount = shardCount;
         for (Store store : dataflow.stores()) {
             stores.put(store.id(), store);
             contents.put(
@@ -71,9 +82,12 @@ final class Oracle {
 
     private Map<List<Object>, Long> weighted(Flow flow) {
         Map<List<Object>, Long> result = new LinkedHashMap<>();
+        List<Expression> columns = flow.columns().stream()
+                .map(column -> Home.bind(column, shardCount))
+                .toList();
         for (List<Object> row : rows(flow.source())) {
             if (holds(flow.filter(), row) && evaluate(flow.copies(), row) instanceof Long copies) {
-                result.merge(project(flow.columns(), row), copies, Long::sum);
+                result.merge(project(columns, row), copies, Long::sum);
             }
         }
         return result;
@@ -98,7 +112,57 @@ final class Oracle {
             case Source.FedValues values -> fedValues(values);
             case Source.Stored(StoreId store) -> contents.get(store);
             case Source.Joined joined -> join(joined);
+            case Source.LookedUp lookedUp -> lookUp(lookedUp);
         };
+    }
+
+    private List<List<Object>> lookUp(Source.LookedUp source) {
+        List<Keyed> rows = side(source.rows(), stores.get(source.rows().store()).partitionWidth());
+        for (Source.Lookup lookup : source.lookups()) {
+            Map<List<Object>, List<Keyed>> found =
+                    side(
+                                    lookup.side(),
+                                    stores.get(lookup.side().store())
+                                            .keyColumns()
+                                            .size())
+                            .stream()
+                            .distinct()
+                            .collect(Collectors.groupingBy(Keyed::key));
+            rows = rows.stream()
+                    .map(row -> new Keyed(row.key, concatenate(row.row, find(lookup, row, found))))
+                    .toList();
+        }
+        return rows.stream()
+                .map(Keyed::row)
+                .filter(row -> holds(source.filter(), row))
+                .toList();
+    }
+
+    /** Also requires that a change of what is found would lead back to the row, whose key is what it is spread by. */
+    private List<Object> find(Source.Lookup lookup, Keyed row, Map<List<Object>, List<Keyed>> candidates) {
+        List<Object> nothing = Collections.nCopies(lookup.side().columns().size(), null);
+        List<Object> key = canonical(project(lookup.key(), row.row));
+        if (key.stream().anyMatch(Objects::isNull)) {
+            return nothing;
+        }
+        if (lookup.referrers().isPresent()) {
+            byte[] spreadBy = KeyCodec.encode(row.key);
+            key = concatenate(
+                    List.of(Home.ofShard(Partitioner.shardOf(spreadBy, spreadBy.length, shardCount), shardCount)), key);
+            if (contents.get(lookup.referrers().get()).stream()
+                    .map(Oracle::canonical)
+                    .noneMatch(concatenate(key, row.key)::equals)) {
+                throw new IllegalStateException("No referrer leads from " + key + " to " + row);
+            }
+        } else if (!key.subList(0, row.key.size()).equals(row.key)) {
+            throw new IllegalStateException(key + " does not lie beside " + row);
+        }
+        List<Keyed> found = candidates.getOrDefault(key, List.of());
+        if (found.size() > 1) {
+            throw new IllegalStateException(
+                    "A lookup has several rows to choose from, though all fills have finished: " + found);
+        }
+        return found.isEmpty() ? nothing : found.getFirst().row;
     }
 
     private record Keyed(List<Object> key, List<Object> row) {}

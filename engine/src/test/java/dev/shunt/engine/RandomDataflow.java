@@ -233,6 +233,7 @@ final class RandomDataflow {
                     case Source.Unit _ -> false;
                     case Source.FedValues values -> values.store().equals(id);
                     case Source.Stored(StoreId read) -> read.equals(id);
+                    case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
                     case Source.Joined joined ->
                         joined.left().store().equals(id)
                                 || joined.right().store().equals(id);
@@ -318,6 +319,7 @@ final class RandomDataflow {
                         .filter(store -> store.id().equals(id))
                         .findAny()
                         .orElseThrow());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined ->
                 joined.kind().keepsRightColumns() ? types(joined.left(), joined.right()) : types(joined.left());
         };

@@ -28,14 +28,26 @@ public record Flow(Source source, Expression filter, List<Expression> columns, E
                 old.store(),
                 change.apply(old.filter()),
                 old.columns().stream().map(change).toList());
-        Source other = source instanceof Source.Joined join
-                ? new Source.Joined(
+        Source other = switch (source) {
+            case Source.Unit _, Source.Stored _, Source.FedValues _ -> source;
+            case Source.Joined join ->
+                new Source.Joined(
                         join.kind(),
                         join.keyWidth(),
                         side.apply(join.left()),
                         side.apply(join.right()),
-                        change.apply(join.condition()))
-                : source;
+                        change.apply(join.condition()));
+            case Source.LookedUp lookedUp ->
+                new Source.LookedUp(
+                        side.apply(lookedUp.rows()),
+                        lookedUp.lookups().stream()
+                                .map(old -> new Source.Lookup(
+                                        side.apply(old.side()),
+                                        old.key().stream().map(change).toList(),
+                                        old.referrers()))
+                                .toList(),
+                        change.apply(lookedUp.filter()));
+        };
         return new Flow(
                 other, change.apply(filter), columns.stream().map(change).toList(), change.apply(copies));
     }
@@ -64,6 +76,16 @@ public record Flow(Source source, Expression filter, List<Expression> columns, E
                         over(join.left(), stores),
                         over(join.right(), stores),
                         join.condition());
+            case Source.LookedUp lookedUp ->
+                new Source.LookedUp(
+                        over(lookedUp.rows(), stores),
+                        lookedUp.lookups().stream()
+                                .map(old -> new Source.Lookup(
+                                        over(old.side(), stores),
+                                        old.key(),
+                                        old.referrers().map(stores)))
+                                .toList(),
+                        lookedUp.filter());
         };
         return new Flow(other, filter, columns, copies);
     }

@@ -5,6 +5,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
@@ -30,7 +31,8 @@ public sealed interface Store {
             case Groups groups ->
                 new Groups(
                         id, groups.keyWidth, groups.partitionWidth, groups.accumulators, List.of(), Optional.empty());
-            case Index index -> new Index(id, index.keyWidth, index.partitionWidth, List.of(), Optional.empty());
+            case Index index ->
+                new Index(id, index.keyWidth, index.partitionWidth, index.mostListed, List.of(), Optional.empty());
             case Ranking ranking ->
                 new Ranking(
                         id,
@@ -96,9 +98,26 @@ public sealed interface Store {
         }
     }
 
-    /** The rows exactly as fed, as a multiset that is found by its first {@code keyWidth} columns. */
-    record Index(StoreId id, int keyWidth, int partitionWidth, List<StoreInput> inputs, Optional<StoreId> forkOf)
+    /**
+     * The rows exactly as fed, as a multiset that is found by its first {@code keyWidth} columns.
+     *
+     * @param mostListed present only for the referrers of a {@link Source.Lookup}, which nothing else reads. A shard that has
+     *     more rows than this for a key may <em>mark</em> the key for good, and keep none of them. The lookup then finds the
+     *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay
+     */
+    record Index(
+            StoreId id,
+            int keyWidth,
+            int partitionWidth,
+            OptionalInt mostListed,
+            List<StoreInput> inputs,
+            Optional<StoreId> forkOf)
             implements Derived {
+        /** One that keeps all its rows. */
+        public Index(StoreId id, int keyWidth, int partitionWidth, List<StoreInput> inputs, Optional<StoreId> forkOf) {
+            this(id, keyWidth, partitionWidth, OptionalInt.empty(), inputs, forkOf);
+        }
+
         @Override
         public List<Integer> keyColumns() {
             return leading(keyWidth);

@@ -76,6 +76,8 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                             over(store, flow.filter()),
                             over(store, flow.columns()),
                             over(store, flow.copies()));
+                case Source.LookedUp lookedUp ->
+                    new Flow(lookedUp.withSides(this::side), flow.filter(), flow.columns(), flow.copies());
                 case Source.Joined join ->
                     new Flow(
                             new Source.Joined(

@@ -397,6 +397,12 @@ public enum Function {
             .neverFails()),
     /** Fails, for the name of a setting that was not found. It stands beside the settings, so no shard computes it. */
     UNKNOWN_SETTING(unnamed().takes("text -> text").by(o -> o.unary(SpecialForms::unknownSetting))),
+    /** See {@link Home}. The key's columns follow the argument that is listed here. */
+    HOME(unnamed()
+            .takes("int -> int")
+            .by(o -> o.withNulls(Home::evaluate))
+            .takesNulls()
+            .neverFails()),
     /** See {@link Clock}. */
     CLOCK(unnamed()
             .takes("text -> timestamptz")

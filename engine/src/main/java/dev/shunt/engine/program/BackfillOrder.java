@@ -114,13 +114,20 @@ final class BackfillOrder {
             case Source.Unit _ -> {}
             case Source.Stored(StoreId store) -> action.accept(store, accumulatorsRead(store, flow.expressions()));
             case Source.FedValues(StoreId store, int accumulator) -> action.accept(store, List.of(accumulator));
-            case Source.Joined joined -> {
-                for (Source.Side side : List.of(joined.left(), joined.right())) {
-                    var expressions = new ArrayList<>(side.columns());
-                    expressions.add(side.filter());
-                    action.accept(side.store(), accumulatorsRead(side.store(), expressions));
-                }
+            case Source.LookedUp lookedUp -> {
+                forEachSide(lookedUp.sides(), action);
+                lookedUp.lookups()
+                        .forEach(lookup -> lookup.referrers().ifPresent(store -> action.accept(store, List.of())));
             }
+            case Source.Joined joined -> forEachSide(List.of(joined.left(), joined.right()), action);
+        }
+    }
+
+    private void forEachSide(List<Source.Side> sides, BiConsumer<StoreId, List<Integer>> action) {
+        for (Source.Side side : sides) {
+            var expressions = new ArrayList<>(side.columns());
+            expressions.add(side.filter());
+            action.accept(side.store(), accumulatorsRead(side.store(), expressions));
         }
     }
 

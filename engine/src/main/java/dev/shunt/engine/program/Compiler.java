@@ -109,6 +109,7 @@ final class Compiler {
             case Source.Unit _ -> new SourceUse(0, null);
             case Source.Stored(StoreId store) -> surveyAlone(use(store));
             case Source.FedValues values -> surveyAlone(use(values.store()));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined -> {
                 StoreUse left = use(joined.left().store());
                 StoreUse right = use(joined.right().store());
@@ -168,6 +169,7 @@ final class Compiler {
             case Source.Stored(StoreId id) -> new Input.Stored(use(id).index);
             case Source.FedValues(StoreId id, int accumulator) ->
                 new Input.Values(use(id).index, new FedValues((Store.Groups) use(id).store, accumulator));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined ->
                 new Input.Joined(
                         use(joined.left().store()).index, use(joined.right().store()).index, use.join);

@@ -36,6 +36,7 @@ public interface SourceReader {
                 yield (state, _, spaces, from) ->
                         new RowBatches(values.scan(state, extreme -> spaces.applyAsInt(id, extreme), from));
             }
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined joined -> {
                 List<JoinPass> passes = JoinPass.of(joined, stores);
                 yield (state, _, _, from) -> new MergeJoin(passes, state, from);

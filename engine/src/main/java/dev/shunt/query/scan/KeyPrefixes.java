@@ -44,6 +44,7 @@ final class KeyPrefixes {
             case Source.Unit _, Source.FedValues _ -> {}
             case Source.Stored(StoreId store) ->
                 finder.addStored(flow.filter(), stores.apply(store).keyColumns());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> {
                 // A side that an outer join pads is all NULL, and so equals no constant: either side tells the key.
                 int offset = 0;

@@ -56,6 +56,7 @@ final class KeyTracer {
                                 id,
                                 flow.filter(),
                                 snapshot.store(id).keyColumns().size()));
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join ->
                 covering(direct, join.left().store())
                         .or(() -> traceSide(join, join.left(), 0, flow.filter()))

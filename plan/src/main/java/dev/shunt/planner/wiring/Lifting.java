@@ -36,6 +36,7 @@ public final class Lifting {
             case Source.Unit _ -> List.of();
             case Source.FedValues values -> List.of(values.store());
             case Source.Stored stored -> List.of(stored.store());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> List.of(join.left().store(), join.right().store());
         };
     }
@@ -71,6 +72,7 @@ public final class Lifting {
                         .map(id -> id, each -> toPorts(each, store, Port.LEFT))
                         .withInput(new Input.Scan(store));
             case Source.FedValues _ -> throw new IllegalArgumentException("No live version has " + flow.source());
+            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined join -> joined(join, positional);
         };
     }

@@ -17,7 +17,8 @@ public final class Stores {
         return switch (model) {
             case Store.Groups groups ->
                 new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), inputs, forkOf);
-            case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), inputs, forkOf);
+            case Store.Index index ->
+                new Store.Index(id, index.keyWidth(), index.partitionWidth(), index.mostListed(), inputs, forkOf);
             case Store.Ranking ranking ->
                 new Store.Ranking(
                         id,
