@@ -103,7 +103,8 @@ public sealed interface Store {
      *
      * @param mostListed present only for the referrers of a {@link Source.Lookup}, which nothing else reads. A shard that has
      *     more rows than this for a key may <em>mark</em> the key for good, and keep none of them. The lookup then finds the
-     *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay
+     *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay. If it is 0,
+     *     every key counts as marked, also one that has no row
      */
     record Index(
             StoreId id,
