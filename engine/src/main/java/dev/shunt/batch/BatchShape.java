@@ -3,7 +3,7 @@ package dev.shunt.batch;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Vector;
-import dev.shunt.value.vector.Vectors;
+import dev.shunt.value.vector.VectorBuilder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -43,28 +43,49 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         return columns;
     }
 
-    /** There must be at least one piece, and all must have the same columns. */
+    /** There must be at least one piece. The result has the columns that all pieces with rows have. */
     public WeightedBatch concatenate(List<WeightedBatch> pieces) {
         if (pieces.size() == 1) {
             return pieces.getFirst();
         }
-        int[] sizes = pieces.stream().mapToInt(WeightedBatch::size).toArray();
+        int size = 0;
+        WeightedBatch sample = pieces.getFirst();
+        for (WeightedBatch piece : pieces) {
+            sample = size == 0 ? piece : sample;
+            size = Math.addExact(size, piece.size());
+        }
+        if (size == sample.size()) {
+            return sample;
+        }
         var columns = new Vector[width];
-        var parts = new Vector[sizes.length];
         for (int column = 0; column < width; column++) {
-            for (int piece = 0; piece < parts.length; piece++) {
-                parts[piece] = pieces.get(piece).columns()[column];
-            }
-            if (parts[0] != null) {
-                columns[column] =
-                        isTotal(column) ? Totals.concatenate(parts, sizes) : Vectors.concatenate(parts, sizes);
+            columns[column] = concatenate(pieces, column, size);
+        }
+        var weights = new long[size];
+        int offset = 0;
+        for (WeightedBatch piece : pieces) {
+            System.arraycopy(piece.weights(), 0, weights, offset, piece.size());
+            offset += piece.size();
+        }
+        return new WeightedBatch(columns, weights, size);
+    }
+
+    private Vector concatenate(List<WeightedBatch> pieces, int column, int size) {
+        VectorBuilder values = newColumn(column, size);
+        for (WeightedBatch piece : pieces) {
+            if (piece.size() > 0) {
+                if (piece.columns()[column] == null) {
+                    return null;
+                }
+                values.add(piece.columns()[column], 0, piece.size());
             }
         }
-        var weights = new long[Arrays.stream(sizes).sum()];
-        for (int piece = 0, offset = 0; piece < sizes.length; offset += sizes[piece++]) {
-            System.arraycopy(pieces.get(piece).weights(), 0, weights, offset, sizes[piece]);
-        }
-        return new WeightedBatch(columns, weights, weights.length);
+        return values.build();
+    }
+
+    /** Collects one column's values. Totals are brought to one scale. */
+    public VectorBuilder newColumn(int column, int rows) {
+        return isTotal(column) ? VectorBuilder.ofAmounts(rows) : new VectorBuilder(rows);
     }
 
     private boolean isTotal(int column) {

@@ -71,6 +71,7 @@ final class RowSorter {
                     ? -1
                     : switch (rows.columns()[key.column()]) {
                         case Vector.Longs longs -> packLongs(longs, key, free);
+                        case Vector.Decimals decimals -> packLongs(decimals.values(), key, free);
                         case Vector.Coded coded -> packRanks(coded, key, free);
                     };
             if (bits < 0) {

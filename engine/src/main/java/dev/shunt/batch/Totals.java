@@ -1,8 +1,8 @@
 package dev.shunt.batch;
 
 import dev.shunt.value.LongForm;
-import dev.shunt.value.Numerics;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.vector.Vectors;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -38,63 +38,13 @@ public final class Totals {
 
     /** Null if no one scale holds them all. */
     private static Vector.Longs toLongs(Vector amounts, int size) {
-        var digits = new long[size];
-        var scales = new int[size];
-        int scale = 0;
-        for (int row = 0; row < size; row++) {
-            Object amount = amounts.get(row);
-            if (amount instanceof Long integer) {
-                digits[row] = integer;
-            } else if (amount instanceof BigDecimal numeric) {
-                if (LongForm.of(numeric) == null) {
-                    return null;
-                }
-                digits[row] = Numerics.unscaled(numeric);
-                scales[row] = numeric.scale();
-                scale = Math.max(scale, scales[row]);
-            }
+        var builder = VectorBuilder.ofAmounts(size);
+        builder.add(amounts, 0, size);
+        Vector built = builder.build();
+        if (built instanceof Vector.Longs longs) {
+            return longs;
         }
-        for (int row = 0; row < size; row++) {
-            if (!rescale(digits, row, scale - scales[row])) {
-                return null;
-            }
-        }
-        return new Vector.Longs(scale == 0 ? LongForm.INTEGER : LongForm.numeric(scale), digits, null);
-    }
-
-    private static boolean rescale(long[] digits, int row, int more) {
-        if (more == 0 || digits[row] == 0) {
-            return true;
-        }
-        if (more >= Numerics.COMPACT_DIGITS) {
-            return false;
-        }
-        long factor = Numerics.powerOfTen(more);
-        long high = Math.multiplyHigh(digits[row], factor);
-        digits[row] *= factor;
-        return high == digits[row] >> (Long.SIZE - 1);
-    }
-
-    /** Like {@link Vectors#concatenate}, but it brings the pieces to one scale. */
-    static Vector concatenate(Vector[] pieces, int[] sizes) {
-        LongForm finest = LongForm.INTEGER;
-        for (Vector piece : pieces) {
-            if (piece instanceof Vector.Longs longs && longs.form().number() > finest.number()) {
-                finest = longs.form();
-            }
-        }
-        Vector[] aligned = pieces.clone();
-        for (int piece = 0; piece < pieces.length; piece++) {
-            if (pieces[piece] instanceof Vector.Longs longs && longs.form() != finest) {
-                long[] digits = Arrays.copyOf(longs.values(), sizes[piece]);
-                boolean fits = true;
-                for (int row = 0; row < digits.length && fits; row++) {
-                    fits = rescale(digits, row, finest.scale() - longs.form().scale());
-                }
-                aligned[piece] = fits ? new Vector.Longs(finest, digits, null) : longs;
-            }
-        }
-        return Vectors.concatenate(aligned, sizes);
+        return Vectors.isAllNull(built, size) ? new Vector.Longs(LongForm.INTEGER, new long[size], null) : null;
     }
 
     /** Adds the amount of row {@code order[i]} to total number {@code targets[i]}. */

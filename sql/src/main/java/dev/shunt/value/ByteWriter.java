@@ -3,6 +3,7 @@ package dev.shunt.value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growable, reusable buffer for one thread. Fixed-width numbers are big-endian, so they sort as bytes. */
@@ -10,6 +11,9 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int LONGEST_VAR_LONG = 10;
+
+    /** Beyond this, the JDK's vectorized encoder is worth its extra copy. */
+    private static final int SHORT_TEXT = 24;
 
     private byte[] bytes;
     private int size;
@@ -29,6 +33,12 @@ public final class ByteWriter {
     /** Forgets everything after the first {@code length} bytes. */
     public void truncate(int length) {
         size = Math.min(size, length);
+    }
+
+    /** Leaves room for bytes that the caller puts into the {@link #array()}. */
+    public void skip(int count) {
+        reserve(count);
+        size += count;
     }
 
     public int size() {
@@ -95,6 +105,11 @@ public final class ByteWriter {
     /** Writes a byte for each character if all lie between {@code lowest} and 127, and otherwise nothing. */
     boolean tryWriteAscii(String text, int lowest) {
         int length = text.length();
+        if (lowest == 0 && length > SHORT_TEXT) {
+            byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+            writeBytes(encoded, 0, encoded.length == length ? length : 0);
+            return encoded.length == length;
+        }
         reserve(length);
         for (int i = 0; i < length; i++) {
             char character = text.charAt(i);

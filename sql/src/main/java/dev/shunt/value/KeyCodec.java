@@ -89,8 +89,8 @@ public final class KeyCodec {
     public static void write(ByteWriter out, LongForm form, long bits) {
         if (form == LongForm.INTEGER) {
             writeInteger(out, bits);
-        } else if (form == LongForm.DATE) {
-            out.writeByte(DATE);
+        } else if (form == LongForm.DATE || form == LongForm.TIMESTAMP) {
+            out.writeByte(form == LongForm.DATE ? DATE : TIMESTAMP);
             writeInteger(out, bits);
         } else {
             write(out, form.toValue(bits));

@@ -3,13 +3,19 @@ package dev.shunt.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.SampleTable;
+import dev.shunt.value.vector.ColumnPacker;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PackedColumnTest {
@@ -48,6 +54,65 @@ class PackedColumnTest {
                 .toArray();
 
         assertThat(roundTrip(values)).isLessThan(2 * values.length + 50);
+    }
+
+    @Test
+    void numericsOfSeveralScalesStayLongsAndKeepTheirScales() {
+        Object[] values = {
+            new BigDecimal("7"), null, new BigDecimal("1.50"), new BigDecimal("0"), new BigDecimal("-0.125")
+        };
+
+        assertThat(Vectors.of(values, values.length)).isInstanceOf(Vector.Decimals.class);
+        roundTrip(values);
+    }
+
+    /** A column changes its kind from block to block, and one builder takes rows from them all. */
+    @Test
+    void anyRowsOfASeriesOfBlocksComeBack() {
+        for (int trial = 0; trial < 1000; trial++) {
+            ColumnPacker packer = ColumnPacker.ofSeries(1);
+            var out = new ByteWriter();
+            var pieces = new LinkedHashMap<Integer, Object[]>();
+            for (int piece = 0; piece < 4; piece++) {
+                int kind = trial % 3 == 0 ? random.nextInt(6) : trial / 3 % 6;
+                Object[] values = Stream.generate(() -> value(kind))
+                        .limit(1 + random.nextInt(80))
+                        .toArray();
+                pieces.put(out.size(), values);
+                packer.load(new Vector[] {Vectors.of(values, values.length)}, values.length);
+                packer.pack(0, values.length, out);
+            }
+            var builder = new VectorBuilder(4 * 80);
+            var expected = new ArrayList<Object>();
+            pieces.forEach((offset, values) -> {
+                int[] rows = random.nextBoolean()
+                        ? null
+                        : random.ints(values.length, 0, values.length).toArray();
+                int from = random.nextInt(values.length);
+                if (random.nextInt(3) == 0) {
+                    builder.add(Vectors.of(values, values.length), rows, from, values.length);
+                } else {
+                    new PackedColumns(out.array(), offset, new Object[][] {packer.commonValues(0)})
+                            .copy(0, rows, from, values.length, builder);
+                }
+                IntStream.range(from, values.length)
+                        .forEach(index -> expected.add(values[rows == null ? index : rows[index]]));
+            });
+
+            assertThat(IntStream.range(0, expected.size()).mapToObj(builder.build()::get))
+                    .isEqualTo(expected);
+        }
+    }
+
+    private Object value(int kind) {
+        return switch (random.nextInt(20) == 0 ? 0 : kind) {
+            case 0 -> null;
+            case 1 -> "status " + random.nextInt(4);
+            case 2 -> (random.nextBoolean() ? "é" : "e").repeat(random.nextInt(80)) + random.nextInt();
+            case 3 -> BigDecimal.valueOf(random.nextInt(-500, 500), random.nextInt(4));
+            case 4 -> BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(30));
+            default -> random.nextLong(9);
+        };
     }
 
     /** Returns the packed size. */

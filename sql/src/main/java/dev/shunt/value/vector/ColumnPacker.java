@@ -1,142 +1,138 @@
 package dev.shunt.value.vector;
 
-import static dev.shunt.value.vector.PackedColumns.INT;
-import static dev.shunt.value.vector.PackedColumns.LONG;
-
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;
-import java.util.List;
 
-/** Writes one {@link PackedColumns}. */
-final class ColumnPacker {
-    /** A wider number might span nine bytes, so it takes eight whole ones. */
-    private static final int MOST_UNALIGNED_BITS = Long.SIZE - Byte.SIZE + 1;
+/** Writes {@link PackedColumns}: one that stands alone, or a series of blocks that share their common values. */
+public final class ColumnPacker {
+    private static final Object[] NO_VALUES = {};
 
-    private final int rows;
-    private final ByteWriter out;
-    private final long[] codes;
-    private int header = PackedColumns.FIRST_HEADER;
+    /** Null if each block stands alone. */
+    private final CommonValues[] common;
 
-    ColumnPacker(int width, int rows) {
-        this.rows = rows;
-        this.codes = new long[rows + 1];
-        out = new ByteWriter(64 + width * (PackedColumns.HEADER_BYTES + 2 * rows));
-        out.writeInt(rows);
-        out.writeInt(width);
-        out.writeBytes(new byte[width * PackedColumns.HEADER_BYTES]);
+    private final int[][] commonCodes;
+    private final boolean[] repeats;
+    private Vector[] columns;
+    private long[] scratch = {};
+
+    ColumnPacker(int width, boolean sharing) {
+        common = sharing ? new CommonValues[width] : null;
+        commonCodes = new int[width][];
+        repeats = new boolean[width];
     }
 
-    byte[] pack(List<Vector> columns) {
-        for (Vector column : columns) {
-            switch (column) {
-                case Vector.Longs longs -> packLongs(longs);
-                case Vector.Coded coded -> packCoded(coded);
+    /** For blocks that can only be read together with {@link #commonValues}. */
+    public static ColumnPacker ofSeries(int width) {
+        return new ColumnPacker(width, true);
+    }
+
+    /** Those of a column, for all blocks so far. */
+    public Object[] commonValues(int column) {
+        return common[column] == null ? NO_VALUES : common[column].values();
+    }
+
+    /** Takes the rows of the next blocks. */
+    public void load(Vector[] vectors, int rows) {
+        columns = vectors;
+        for (int column = 0; column < vectors.length; column++) {
+            if (vectors[column] instanceof Vector.Coded coded) {
+                if (common != null) {
+                    common[column] = common[column] == null ? new CommonValues() : common[column];
+                    commonCodes[column] = common[column].encode(coded, rows);
+                }
+                repeats[column] = commonCodes[column] == null && Dictionary.repeats(coded, 0, rows);
             }
-            header += PackedColumns.HEADER_BYTES;
+        }
+    }
+
+    /** Appends one block of the loaded rows. */
+    public void pack(int from, int until, ByteWriter out) {
+        scratch = scratch.length > until - from ? scratch : new long[until - from + 1];
+        int block = out.size();
+        out.writeInt(until - from);
+        out.writeInt(columns.length);
+        out.skip(Integer.BYTES * columns.length);
+        for (int column = 0; column < columns.length; column++) {
+            PackedColumns.INT.set(
+                    out.array(), block + PackedColumns.STARTS + Integer.BYTES * column, out.size() - block);
+            switch (columns[column]) {
+                case Vector.Longs longs -> packLongs(longs, null, from, until, out);
+                case Vector.Decimals(Vector.Longs longs, byte[] scales) -> packLongs(longs, scales, from, until, out);
+                case Vector.Coded coded -> packCoded(column, coded, from, until, out);
+            }
         }
         out.writeLong(0);
-        return out.toByteArray();
     }
 
-    private void packLongs(Vector.Longs vector) {
-        out.array()[header + PackedColumns.FORM] = (byte) vector.form().number();
-        long[] values = vector.nulls() == null ? vector.values() : packNulls(vector);
-        long least = rows == 0 ? 0 : values[0];
-        long greatest = least;
-        for (int row = 1; row < rows; row++) {
-            least = Math.min(least, values[row]);
-            greatest = Math.max(greatest, values[row]);
+    private void packLongs(Vector.Longs vector, byte[] scales, int from, int until, ByteWriter out) {
+        boolean[] nulls = vector.nulls();
+        boolean anyNull = false;
+        int present = from;
+        for (int row = from; nulls != null && row < until; row++) {
+            anyNull |= nulls[row];
+            present = nulls[row] ? present : row;
         }
-        long stride = greatest - least <= 0 ? 1 : strideOf(values, least);
-        LONG.set(out.array(), header + PackedColumns.LEAST, least);
-        LONG.set(out.array(), header + PackedColumns.STRIDE, stride);
-        for (int row = 0; row < rows; row++) {
-            codes[row] = stride == 1 ? values[row] - least : (values[row] - least) / stride;
-        }
-        writeCodes(PackedColumns.START, PackedColumns.BITS, rows, (greatest - least) / stride);
-    }
-
-    /** Returns the values, in which a NULL has borrowed another row's long, so that it does not widen the range. */
-    private long[] packNulls(Vector.Longs vector) {
-        int present = 0;
-        while (present < rows - 1 && vector.isNull(present)) {
-            present++;
-        }
-        var values = new long[rows];
-        long anyNull = 0;
-        for (int row = 0; row < rows; row++) {
-            codes[row] = vector.nulls()[row] ? 1 : 0;
-            anyNull |= codes[row];
-            values[row] = vector.values()[vector.nulls()[row] ? present : row];
-        }
-        if (anyNull != 0) {
-            INT.set(out.array(), header + PackedColumns.NULLS_START, out.size());
-            writeBits(rows, 1);
-        }
-        return values;
-    }
-
-    /** The greatest common divisor of the distances. It takes twenty bits off timestamps of whole seconds. */
-    private long strideOf(long[] values, long least) {
-        long stride = 0;
-        for (int row = 0; row < rows && stride != 1; row++) {
-            long rest = values[row] - least;
-            while (stride != 0 && (rest %= stride) != 0) {
-                long smaller = rest;
-                rest = stride;
-                stride = smaller;
+        out.writeByte(vector.form().number()
+                | (anyNull ? PackedColumns.HAS_NULLS : 0)
+                | (scales == null ? 0 : PackedColumns.HAS_SCALES));
+        if (anyNull) {
+            // A NULL borrows another row's long, so that it does not widen the range.
+            long borrowed = nulls[present] ? 0 : vector.values()[present];
+            for (int row = from; row < until; row++) {
+                scratch[row - from] = nulls[row] ? borrowed : vector.values()[row];
             }
-            stride = stride == 0 ? rest : stride;
+            PackedIntegers.write(scratch, 0, until - from, out);
+            for (int row = from; row < until; row++) {
+                scratch[row - from] = nulls[row] ? 1 : 0;
+            }
+            PackedIntegers.write(scratch, 0, until - from, out);
+        } else {
+            PackedIntegers.write(vector.values(), from, until, out);
         }
-        return stride;
+        if (scales != null) {
+            for (int row = from; row < until; row++) {
+                scratch[row - from] = scales[row];
+            }
+            PackedIntegers.write(scratch, 0, until - from, out);
+        }
     }
 
-    private void packCoded(Vector.Coded vector) {
-        var dictionary = new Dictionary();
-        int[] renumbered = new int[rows];
-        dictionary.add(vector, rows, renumbered, 0, Dictionary.repeats(vector, rows));
-        for (int row = 0; row < rows; row++) {
-            codes[row] = renumbered[row];
+    private void packCoded(int column, Vector.Coded vector, int from, int until, ByteWriter out) {
+        if (commonCodes[column] != null) {
+            out.writeByte(PackedColumns.COMMON);
+            packCodes(commonCodes[column], from, until, out);
+        } else if (repeats[column]) {
+            var dictionary = new Dictionary();
+            out.writeByte(PackedColumns.DICTIONARY);
+            packCodes(dictionary.codesOf(vector, from, until), 0, until - from, out);
+            packValues(
+                    new Vector.Coded(dictionary.values(), Vectors.ascending(dictionary.size())),
+                    0,
+                    dictionary.size(),
+                    out);
+        } else {
+            out.writeByte(PackedColumns.PLAIN);
+            packValues(vector, from, until, out);
         }
-        Object[] values = dictionary.values();
-        out.array()[header + PackedColumns.FORM] = PackedColumns.DICTIONARY;
-        INT.set(out.array(), header + PackedColumns.ENTRY_COUNT, values.length);
-        writeCodes(PackedColumns.START, PackedColumns.BITS, rows, Math.max(0, values.length - 1));
+    }
+
+    private void packCodes(int[] codes, int from, int until, ByteWriter out) {
+        for (int row = from; row < until; row++) {
+            scratch[row - from] = codes[row];
+        }
+        PackedIntegers.write(scratch, 0, until - from, out);
+    }
+
+    private void packValues(Vector.Coded vector, int from, int until, ByteWriter out) {
+        out.writeInt(until - from);
+        out.skip(Integer.BYTES);
         int start = out.size();
-        INT.set(out.array(), header + PackedColumns.ENTRIES_START, start);
-        codes[0] = 0;
-        for (int code = 0; code < values.length; code++) {
-            RowCodec.write(out, values[code]);
-            codes[code + 1] = out.size() - start;
+        scratch[0] = 0;
+        for (int row = from; row < until; row++) {
+            RowCodec.write(out, vector.get(row));
+            scratch[row - from + 1] = out.size() - start;
         }
-        writeCodes(PackedColumns.OFFSETS_START, PackedColumns.OFFSET_BITS, values.length + 1, out.size() - start);
-    }
-
-    /** Writes the first so many {@link #codes}, and notes in two fields of the header where and how wide they are. */
-    private void writeCodes(int startField, int bitsField, int count, long greatest) {
-        int needed = Long.SIZE - Long.numberOfLeadingZeros(greatest);
-        int bits = needed > MOST_UNALIGNED_BITS ? Long.SIZE : needed;
-        INT.set(out.array(), header + startField, out.size());
-        out.array()[header + bitsField] = (byte) bits;
-        writeBits(bits == 0 ? 0 : count, bits);
-    }
-
-    private void writeBits(int count, int bits) {
-        int end = out.size() + Math.ceilDiv(count * bits, Byte.SIZE);
-        long word = 0;
-        int free = Long.SIZE;
-        for (int index = 0; index < count; index++) {
-            long code = codes[index];
-            free -= bits;
-            if (free > 0) {
-                word |= code << free;
-            } else {
-                out.writeLong(word | code >>> -free);
-                word = free == 0 ? 0 : code << (Long.SIZE + free);
-                free += Long.SIZE;
-            }
-        }
-        out.writeLong(word);
-        out.truncate(end);
+        PackedColumns.INT.set(out.array(), start - Integer.BYTES, out.size() - start);
+        PackedIntegers.write(scratch, 0, until - from + 1, out);
     }
 }

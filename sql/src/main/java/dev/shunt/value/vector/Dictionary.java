@@ -1,69 +1,144 @@
 package dev.shunt.value.vector;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Objects;
 
-/** Collects the values that some vectors use into one dictionary. */
+/** The growing dictionary of a {@link Vector.Coded}. A value that is appended without being looked up may be in it twice. */
 final class Dictionary {
     private static final int SAMPLED_ROWS = 48;
+    private static final int GOLDEN_RATIO = 0x9E3779B9;
+    private static final Object[] NONE = {};
 
-    private final List<Object> values = new ArrayList<>();
-    private final Object2IntOpenHashMap<Object> codeByValue = new Object2IntOpenHashMap<>();
+    /** It may be another vector's array. That is full, and so is copied before it is added to. */
+    private Object[] values = NONE;
 
-    /** Whether looking values up is likely to pay, judged by the first few rows. */
-    static boolean repeats(Vector.Coded vector, int rows) {
-        if (rows <= SAMPLED_ROWS || vector.dictionary().length <= SAMPLED_ROWS) {
+    private int size;
+
+    /** A hash table of the values that were looked up: each one's code plus one, or 0. */
+    private int[] table;
+
+    private int hashed;
+
+    /** The dictionary that was last added from, and what its codes have become here, plus one. Null if they are the same. */
+    private Object[] source;
+
+    private int[] renumbered;
+
+    /** Whether looking values up is likely to pay, judged by a few rows from one on. */
+    static boolean repeats(Vector.Coded vector, int from, int until) {
+        if (until - from <= SAMPLED_ROWS || 2 * vector.dictionary().length <= until - from) {
             return true;
         }
-        var seen = HashSet.newHashSet(SAMPLED_ROWS);
-        for (int row = 0; row < SAMPLED_ROWS; row++) {
-            seen.add(vector.get(row));
+        var seen = new Dictionary();
+        for (int row = from; row < from + SAMPLED_ROWS; row++) {
+            seen.codeOf(vector.get(row));
         }
-        return seen.size() < SAMPLED_ROWS - 2;
+        return seen.size < SAMPLED_ROWS - 2;
     }
 
-    /**
-     * Puts the codes of a vector's first {@code rows} values into {@code codes}, from {@code offset} on.
-     *
-     * @param distinct whether to look each value up first. That is wasted on a column whose values seldom repeat
-     */
-    void add(Vector vector, int rows, int[] codes, int offset, boolean distinct) {
-        if (!(vector instanceof Vector.Coded(Object[] entries, int[] old))) {
-            for (int row = 0; row < rows; row++) {
-                codes[offset + row] = codeOf(vector.get(row), distinct);
-            }
-        } else if (entries.length <= 16 * rows) {
-            var known = new int[entries.length];
-            for (int row = 0; row < rows; row++) {
-                if (known[old[row]] == 0) {
-                    known[old[row]] = 1 + codeOf(entries[old[row]], distinct);
-                }
-                codes[offset + row] = known[old[row]] - 1;
-            }
-        } else if (!distinct) {
-            for (int row = 0; row < rows; row++) {
-                codes[offset + row] = codeOf(entries[old[row]], false);
-            }
-        } else {
-            var known = new Int2IntOpenHashMap(rows);
-            for (int row = 0; row < rows; row++) {
-                codes[offset + row] = known.computeIfAbsent(old[row], (int code) -> codeOf(entries[code], distinct));
+    int size() {
+        return size;
+    }
+
+    Object get(int code) {
+        return values[code];
+    }
+
+    int append(Object value) {
+        if (size == values.length) {
+            values = Arrays.copyOf(values, Math.max(16, 2 * size));
+        }
+        values[size] = value;
+        return size++;
+    }
+
+    int codeOf(Object value) {
+        if (table == null || 2 * hashed >= table.length) {
+            growTable();
+        }
+        int slot = slotOf(value);
+        if (table[slot] == 0) {
+            table[slot] = append(value) + 1;
+            hashed++;
+        }
+        return table[slot] - 1;
+    }
+
+    /** The code of a value that has been looked up, or -1. */
+    int find(Object value) {
+        return table == null ? -1 : table[slotOf(value)] - 1;
+    }
+
+    private int slotOf(Object value) {
+        int mask = table.length - 1;
+        int slot = (Objects.hashCode(value) * GOLDEN_RATIO) >>> Integer.numberOfLeadingZeros(mask);
+        while (table[slot] != 0 && !Objects.equals(values[table[slot] - 1], value)) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    private void growTable() {
+        int[] old = table;
+        table = new int[old == null ? 32 : 4 * old.length];
+        for (int slot = 0; old != null && slot < old.length; slot++) {
+            if (old[slot] != 0) {
+                table[slotOf(values[old[slot] - 1])] = old[slot];
             }
         }
     }
 
-    private int codeOf(Object value, boolean distinct) {
-        int code = distinct ? codeByValue.computeIfAbsent(value, _ -> values.size()) : values.size();
-        if (code == values.size()) {
-            values.add(value);
+    /** Whether the codes of another dictionary hold here as they are. An empty one takes the other over to that end. */
+    boolean shares(Object[] other) {
+        if (size == 0) {
+            values = other;
+            size = other.length;
+            source = other;
         }
-        return code;
+        return source == other && renumbered == null;
+    }
+
+    /** The code of an entry of another dictionary, which is short. */
+    int codeOf(Object[] other, int code) {
+        if (shares(other)) {
+            return code;
+        }
+        if (source != other) {
+            source = other;
+            renumbered = new int[other.length];
+        }
+        if (renumbered[code] == 0) {
+            renumbered[code] = codeOf(other[code]) + 1;
+        }
+        return renumbered[code] - 1;
+    }
+
+    /** Puts the codes of some rows, given as to {@link VectorBuilder}, into {@code codes} from {@code offset} on. */
+    void add(Vector.Coded vector, int[] rows, int from, int until, int[] codes, int offset) {
+        Object[] entries = vector.dictionary();
+        boolean repeats = 2 * entries.length <= until - from || entries == source;
+        for (int index = from; index < until; index++) {
+            int code = vector.codes()[rows == null ? index : rows[index]];
+            codes[offset + index - from] = repeats ? codeOf(entries, code) : append(entries[code]);
+        }
+    }
+
+    /** Looks up the values of the rows from one up to another, and gives their codes. */
+    int[] codesOf(Vector.Coded vector, int from, int until) {
+        Object[] entries = vector.dictionary();
+        var codes = new int[until - from];
+        int[] known = entries.length <= 4 * codes.length ? new int[entries.length] : null;
+        for (int row = from; row < until; row++) {
+            int old = vector.codes()[row];
+            if (known != null && known[old] == 0) {
+                known[old] = codeOf(entries[old]) + 1;
+            }
+            codes[row - from] = known == null ? codeOf(entries[old]) : known[old] - 1;
+        }
+        return codes;
     }
 
     Object[] values() {
-        return values.toArray();
+        return size == values.length ? values : Arrays.copyOf(values, size);
     }
 }

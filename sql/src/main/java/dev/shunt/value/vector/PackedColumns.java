@@ -8,202 +8,271 @@ import dev.shunt.value.RowCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * Vectors of one length as they are stored and sent. Every value is kept exactly, and can be read in place. Threads may
  * share the bytes, but not this reader.
  *
- * <p>The bytes start with the numbers of rows and of columns, and a header of fixed size for each column. So reading one
- * row of many columns touches the headers, which lie together, and one place in each column. A column is either
- * <em>longs</em>, stored as bit-packed multiples of a stride above their least, or bit-packed codes into a
- * <em>dictionary</em> of values.
+ * <p>The bytes are the numbers of rows and of columns, where each column starts, the columns, and eight bytes of padding. A column is
+ * a byte for its kind, and then lists of {@link PackedIntegers}:
+ *
+ * <ul>
+ *   <li>a form's number: the longs, a flag for each row if some are NULL, and each row's scale if those differ;
+ *   <li>{@code PLAIN}: the count and the length of the values, the values in {@link RowCodec}, and where each starts;
+ *   <li>{@code DICTIONARY}: a code for each row, and then the distinct values in that way;
+ *   <li>{@code COMMON}: codes into {@link CommonValues}, which are stored elsewhere.
+ * </ul>
  */
-public final class PackedColumns implements Columns {
+public final class PackedColumns implements SortedColumns {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final int STARTS = 2 * Integer.BYTES;
 
-    static final int FIRST_HEADER = 2 * Integer.BYTES;
-    static final int HEADER_BYTES = 32;
-
-    // Where a header's fields lie. A dictionary has no least, stride or NULLs, and uses their places for its own.
-    static final int FORM = 0;
-    static final int BITS = 1;
-    static final int OFFSET_BITS = 2;
-    static final int START = 4;
-    static final int LEAST = 8;
-    static final int STRIDE = 16;
-    static final int NULLS_START = 24;
-    static final int ENTRY_COUNT = 8;
-    static final int OFFSETS_START = 12;
-    static final int ENTRIES_START = 16;
-
-    /** In the place of a form's number. */
-    static final byte DICTIONARY = -1;
+    static final int COMMON = 61;
+    static final int DICTIONARY = 62;
+    static final int PLAIN = 63;
+    static final int HAS_NULLS = 64;
+    static final int HAS_SCALES = 128;
 
     private final byte[] bytes;
-    private Object[][] dictionaries;
+    private final int offset;
+    private final Object[][] common;
+
+    /** The open column's first list, unless it is plain. */
+    private final PackedIntegers integers;
+
+    private int openColumn = -1;
+    private int kind;
+    private int start;
 
     public PackedColumns(byte[] bytes) {
+        this(bytes, 0, null);
+    }
+
+    /** @param common for each column, the {@linkplain ColumnPacker#commonValues common values} of the series that this is one of */
+    public PackedColumns(byte[] bytes, int offset, Object[][] common) {
         this.bytes = bytes;
+        this.offset = offset;
+        this.common = common;
+        integers = new PackedIntegers(bytes);
     }
 
     /** Packs the first {@code rows} values of each vector. */
     public static byte[] pack(List<Vector> columns, int rows) {
-        return new ColumnPacker(columns.size(), rows).pack(columns);
+        var packer = new ColumnPacker(columns.size(), false);
+        var out = new ByteWriter(32 + columns.size() * (16 + 4 * rows));
+        packer.load(columns.toArray(new Vector[0]), rows);
+        packer.pack(0, rows, out);
+        return out.toByteArray();
     }
 
     public int rows() {
-        return intAt(0);
+        return intAt(offset);
     }
 
     public int width() {
-        return intAt(Integer.BYTES);
+        return intAt(offset + Integer.BYTES);
     }
 
     public int sizeInBytes() {
         return bytes.length;
     }
 
+    public boolean hasIntegers(int column) {
+        return hasLongs(column, LongForm.INTEGER);
+    }
+
+    public int ceiling(int column, long value) {
+        return ceiling(column, 0, rows(), value);
+    }
+
+    public long least(int column) {
+        open(column);
+        return integers.least();
+    }
+
+    private void open(int column) {
+        if (column != openColumn) {
+            openColumn = column;
+            start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
+            kind = bytes[start - 1] & 0xFF;
+            if (kind != PLAIN) {
+                integers.at(start);
+            }
+        }
+    }
+
+    private boolean isCoded() {
+        return kind >= COMMON && kind <= PLAIN;
+    }
+
+    @Override
+    public boolean hasLongs(int column, LongForm form) {
+        open(column);
+        return kind == form.number();
+    }
+
+    @Override
+    public long getLong(int column, int row) {
+        open(column);
+        return integers.get(row);
+    }
+
+    @Override
+    public int ceiling(int column, int from, int until, long value) {
+        open(column);
+        return integers.ceiling(from, until, value);
+    }
+
     @Override
     public Object get(int column, int row) {
-        int header = header(column);
-        if (bytes[header] == DICTIONARY) {
-            return entry(header, (int) code(header, row));
+        open(column);
+        if (!isCoded()) {
+            return longs(null, row, row + 1).get(0);
         }
-        return isNull(header, row) ? null : form(header).toValue(longAt(header, row));
-    }
-
-    /** Whether a column has integers, and no NULL. */
-    public boolean hasIntegers(int column) {
-        return bytes[header(column)] == LongForm.INTEGER.number() && intAt(header(column) + NULLS_START) == 0;
-    }
-
-    /** For a column of ascending longs with no NULL: the first row that has this value or more, or else the number of rows. */
-    public int ceiling(int column, long value) {
-        int header = header(column);
-        long least = (long) LONG.get(bytes, header + LEAST);
-        long stride = (long) LONG.get(bytes, header + STRIDE);
-        int start = intAt(header + START);
-        int bits = bytes[header + BITS];
-        int low = 0;
-        for (int length = rows(); length > 0; ) {
-            int half = length >>> 1;
-            boolean less = least + stride * unpack(start, bits, low + half) < value;
-            low = less ? low + half + 1 : low;
-            length = less ? length - half - 1 : half;
-        }
-        return low;
-    }
-
-    /** For a column of longs. */
-    public long least(int column) {
-        return (long) LONG.get(bytes, header(column) + LEAST);
-    }
-
-    /** For a column of longs with no NULL. */
-    public long getLong(int column, int row) {
-        return longAt(header(column), row);
+        int code = kind == PLAIN ? row : (int) integers.get(row);
+        return kind == COMMON ? common[column][code] : new Values().get(code);
     }
 
     @Override
     public void writeKey(int column, int row, ByteWriter out) {
-        int header = header(column);
-        if (bytes[header] == DICTIONARY || isNull(header, row)) {
-            KeyCodec.write(out, get(column, row));
+        open(column);
+        if (kind < COMMON) {
+            KeyCodec.write(out, LongForm.numbered(kind), integers.get(row));
         } else {
-            KeyCodec.write(out, form(header), longAt(header, row));
+            KeyCodec.write(out, get(column, row));
         }
     }
 
     @Override
     public void write(int column, int row, ByteWriter out) {
-        int header = header(column);
-        if (bytes[header] == DICTIONARY) {
-            int code = (int) code(header, row);
-            int start = entryStart(header, code);
-            out.writeBytes(bytes, start, entryStart(header, code + 1) - start);
-        } else if (isNull(header, row)) {
-            RowCodec.write(out, null);
+        open(column);
+        if (kind < COMMON) {
+            RowCodec.write(out, LongForm.numbered(kind), integers.get(row));
         } else {
-            RowCodec.write(out, form(header), longAt(header, row));
+            RowCodec.write(out, get(column, row));
         }
     }
 
-    /** The values of the first {@code count} of these rows. */
+    /** The values of the first {@code count} of these rows. Null stands for all rows in their order. */
     public Vector select(int column, int[] rows, int count) {
-        int header = header(column);
-        int start = intAt(header + START);
-        int bits = bytes[header + BITS];
-        if (bytes[header] == DICTIONARY) {
-            var codes = new int[count];
-            for (int index = 0; bits > 0 && index < count; index++) {
-                codes[index] = (int) unpack(start, bits, rows[index]);
+        var values = new VectorBuilder(count);
+        copy(column, rows, 0, count, values);
+        return values.build();
+    }
+
+    @Override
+    public void copy(int column, int[] rows, int from, int until, VectorBuilder into) {
+        if (from == until) {
+            return;
+        }
+        open(column);
+        if (kind == COMMON) {
+            copyCommon(common[column], rows, from, until, into);
+        } else if (isCoded()) {
+            copyValues(rows, from, until, into);
+        } else if (kind < HAS_SCALES && into.takesLongs(form())) {
+            int first = into.advance(until - from);
+            integers.read(rows, from, until, into.longs(), first);
+            if (kind >= HAS_NULLS) {
+                readNulls(rows, from, until, into.nulls(), first);
             }
-            return new Vector.Coded(dictionary(column), codes);
+        } else {
+            into.add(longs(rows, from, until), 0, until - from);
         }
-        long least = (long) LONG.get(bytes, header + LEAST);
-        long stride = (long) LONG.get(bytes, header + STRIDE);
-        var values = new long[count];
-        for (int index = 0; index < count; index++) {
-            values[index] = least + stride * unpack(start, bits, rows[index]);
+    }
+
+    private LongForm form() {
+        return LongForm.numbered(kind % HAS_NULLS);
+    }
+
+    private Vector longs(int[] rows, int from, int until) {
+        int count = until - from;
+        var longs = new Vector.Longs(form(), new long[count], (kind & HAS_NULLS) == 0 ? null : new boolean[count]);
+        integers.read(rows, from, until, longs.values(), 0);
+        int end = longs.nulls() == null ? integers.end(rows()) : readNulls(rows, from, until, longs.nulls(), 0);
+        if (kind < HAS_SCALES) {
+            return longs;
         }
-        boolean[] nulls = intAt(header + NULLS_START) == 0 ? null : new boolean[count];
-        for (int index = 0; nulls != null && index < count; index++) {
-            nulls[index] = isNull(header, rows[index]);
+        PackedIntegers packed = new PackedIntegers(bytes).at(end);
+        var scales = new byte[count];
+        for (int index = from; index < until; index++) {
+            scales[index - from] = (byte) packed.get(rows == null ? index : rows[index]);
         }
-        return new Vector.Longs(form(header), values, nulls);
+        return new Vector.Decimals(longs, scales);
     }
 
-    private Object[] dictionary(int column) {
-        dictionaries = dictionaries == null ? new Object[width()][] : dictionaries;
-        if (dictionaries[column] == null) {
-            var entries = new ByteReader(bytes, intAt(header(column) + ENTRIES_START));
-            dictionaries[column] = new Object[intAt(header(column) + ENTRY_COUNT)];
-            Arrays.setAll(dictionaries[column], _ -> RowCodec.read(entries));
+    /** Returns where the flags end. */
+    private int readNulls(int[] rows, int from, int until, boolean[] into, int first) {
+        PackedIntegers flags = new PackedIntegers(bytes).at(integers.end(rows()));
+        for (int index = from; index < until; index++) {
+            into[first + index - from] = flags.get(rows == null ? index : rows[index]) != 0;
         }
-        return dictionaries[column];
+        return flags.end(rows());
     }
 
-    private Object entry(int header, int code) {
-        return RowCodec.read(new ByteReader(bytes, entryStart(header, code)));
+    private void copyCommon(Object[] values, int[] rows, int from, int until, VectorBuilder into) {
+        int index = from;
+        for (; index < until && !into.needsDictionary(values[code(rows, index)]); index++) {
+            into.add(values[code(rows, index)]);
+        }
+        if (index < until) {
+            Dictionary dictionary = into.dictionary();
+            boolean same = dictionary.shares(values);
+            int[] codes = into.codes();
+            for (int shift = into.advance(until - index) - index; index < until; index++) {
+                codes[shift + index] = same ? code(rows, index) : dictionary.codeOf(values, code(rows, index));
+            }
+        }
     }
 
-    private int entryStart(int header, int code) {
-        return intAt(header + ENTRIES_START)
-                + (int) unpack(intAt(header + OFFSETS_START), bytes[header + OFFSET_BITS], code);
+    /** Decodes only the values of these rows, and each of them once. */
+    private void copyValues(int[] rows, int from, int until, VectorBuilder into) {
+        var values = new Values();
+        int[] known = kind == DICTIONARY && until - from > 1 ? new int[values.count] : null;
+        for (int index = from; index < until; index++) {
+            int code = code(rows, index);
+            if (known != null && known[code] != 0) {
+                into.codes()[into.advance(1)] = known[code] - 1;
+                continue;
+            }
+            Object value = values.get(code);
+            if (!into.needsDictionary(value)) {
+                into.add(value);
+                continue;
+            }
+            int added = into.dictionary().append(value);
+            into.codes()[into.advance(1)] = added;
+            if (known != null) {
+                known[code] = added + 1;
+            }
+        }
     }
 
-    private static int header(int column) {
-        return FIRST_HEADER + column * HEADER_BYTES;
-    }
-
-    private LongForm form(int header) {
-        return LongForm.numbered(bytes[header]);
-    }
-
-    private boolean isNull(int header, int row) {
-        int start = intAt(header + NULLS_START);
-        return start != 0 && unpack(start, 1, row) != 0;
-    }
-
-    private long longAt(int header, int row) {
-        return (long) LONG.get(bytes, header + LEAST) + (long) LONG.get(bytes, header + STRIDE) * code(header, row);
-    }
-
-    private long code(int header, int row) {
-        return unpack(intAt(header + START), bytes[header + BITS], row);
-    }
-
-    /** Reads a whole word, so eight bytes of padding follow the last column. */
-    private long unpack(int start, int bits, int index) {
-        int bit = index * bits;
-        long word = (long) LONG.get(bytes, start + (bit >>> 3));
-        return bits == 0 ? 0 : word << (bit & 7) >>> (Long.SIZE - bits);
+    private int code(int[] rows, int index) {
+        int row = rows == null ? index : rows[index];
+        return kind == PLAIN ? row : (int) integers.get(row);
     }
 
     private int intAt(int position) {
         return (int) INT.get(bytes, position);
+    }
+
+    /** The encoded values of the open column. */
+    private final class Values {
+        private final int count;
+        private final int first;
+        private final PackedIntegers starts;
+
+        Values() {
+            int header = kind == PLAIN ? start : integers.end(rows());
+            count = intAt(header);
+            first = header + 2 * Integer.BYTES;
+            starts = new PackedIntegers(bytes).at(first + intAt(header + Integer.BYTES));
+        }
+
+        Object get(int code) {
+            return RowCodec.read(new ByteReader(bytes, first + (int) starts.get(code)));
+        }
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCodec;
+import java.math.BigDecimal;
 
 /** One column's values for some rows. Its arrays never change, and may be longer than there are rows. */
 public sealed interface Vector {
@@ -69,7 +70,7 @@ public sealed interface Vector {
         }
 
         @Override
-        public Vector select(int[] rows, int count) {
+        public Longs select(int[] rows, int count) {
             var selected = new long[count];
             for (int index = 0; index < count; index++) {
                 selected[index] = values[rows[index]];
@@ -79,6 +80,61 @@ public sealed interface Vector {
                 selectedNulls[index] = nulls[rows[index]];
             }
             return new Longs(form, selected, selectedNulls);
+        }
+    }
+
+    /**
+     * Numerics whose scales differ, as those of {@code COALESCE(price, 0)} do. 1.50 and 0 are the values 150 and 0 at scale 2, with the
+     * scales 2 and 0.
+     *
+     * @param values at a scale that is at least each row's own. They alone decide order, equality and sums
+     */
+    record Decimals(Longs values, byte[] scales) implements Vector {
+        /** A value's digits at its own scale. */
+        public long digits(int row) {
+            long digits = values.values()[row];
+            for (int scale = values.form().scale(); scale > scales[row] && digits != 0; scale--) {
+                digits /= 10;
+            }
+            return digits;
+        }
+
+        @Override
+        public Object get(int row) {
+            return isNull(row) ? null : BigDecimal.valueOf(digits(row), scales[row]);
+        }
+
+        @Override
+        public boolean isNull(int row) {
+            return values.isNull(row);
+        }
+
+        @Override
+        public boolean isTrue(int row) {
+            return false;
+        }
+
+        @Override
+        public void writeKey(int row, ByteWriter out) {
+            values.writeKey(row, out);
+        }
+
+        @Override
+        public void write(int row, ByteWriter out) {
+            if (isNull(row)) {
+                RowCodec.write(out, null);
+            } else {
+                RowCodec.write(out, LongForm.numeric(scales[row]), digits(row));
+            }
+        }
+
+        @Override
+        public Vector select(int[] rows, int count) {
+            var selected = new byte[count];
+            for (int index = 0; index < count; index++) {
+                selected[index] = scales[rows[index]];
+            }
+            return new Decimals(values.select(rows, count), selected);
         }
     }
 

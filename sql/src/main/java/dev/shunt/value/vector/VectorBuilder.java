@@ -2,56 +2,78 @@ package dev.shunt.value.vector;
 
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
-/** Collects values as longs for as long as they share a form, and from then on in a dictionary of distinct ones. */
+/**
+ * Collects values as longs for as long as they share a form, or are numerics that one scale can hold, and from then on in a
+ * dictionary.
+ */
 public final class VectorBuilder {
-    private final long[] longs;
-    private boolean[] nulls;
+    private final int capacity;
+    private final boolean amounts;
+    private int size;
+
     /** Null until the first value that is not NULL, and once there is a dictionary. */
     private LongForm form;
 
-    private List<Object> dictionary;
-    private Object2IntOpenHashMap<Object> codeByValue;
+    private long[] longs;
+    private boolean[] nulls;
+
+    /** Null until two numerics differ in scale. */
+    private byte[] scales;
+
+    private Dictionary dictionary;
     private int[] codes;
-    private int size;
 
     public VectorBuilder(int capacity) {
-        longs = new long[capacity];
+        this(capacity, false);
+    }
+
+    private VectorBuilder(int capacity, boolean amounts) {
+        this.capacity = capacity;
+        this.amounts = amounts;
+    }
+
+    /** For integers and numerics of which only the value counts. Given 2 and 0.5, it builds 2.0 and 0.5. */
+    public static VectorBuilder ofAmounts(int capacity) {
+        return new VectorBuilder(capacity, true);
     }
 
     public void add(Object value) {
-        if (codes != null) {
-            codes[size++] = codeOf(value);
-        } else if (value == null) {
-            nulls = nulls == null ? new boolean[longs.length] : nulls;
-            nulls[size++] = true;
-        } else {
-            LongForm its = LongForm.of(value);
-            if (its != null && (its == form || form == null)) {
-                form = its;
-                longs[size++] = its.toLong(value);
-            } else {
-                startDictionary();
-                add(value);
-            }
+        LongForm its = codes == null ? LongForm.of(value) : null;
+        if (value == null) {
+            addNulls(1);
+        } else if (its == null || !tryAdd(its, its.toLong(value))) {
+            int code = dictionary().codeOf(value);
+            codes[size++] = code;
         }
     }
 
     public void add(LongForm its, long bits) {
-        if (its == form) {
+        if (its == form && scales == null) {
             longs[size++] = bits;
-        } else {
-            add(its.toValue(bits));
+        } else if (codes != null || !tryAdd(its, bits)) {
+            int code = dictionary().codeOf(its.toValue(bits));
+            codes[size++] = code;
         }
+    }
+
+    public void addNulls(int count) {
+        if (codes != null) {
+            Arrays.fill(codes, size, size + count, dictionary.codeOf(null));
+        } else {
+            Arrays.fill(nulls(), size, size + count, true);
+        }
+        size += count;
     }
 
     public void add(Vector vector, int row) {
         if (vector instanceof Vector.Longs other && !other.isNull(row)) {
             add(other.form(), other.values()[row]);
+        } else if (vector instanceof Vector.Decimals other && !other.isNull(row)) {
+            add(LongForm.numeric(other.scales()[row]), other.digits(row));
         } else {
             add(vector.get(row));
         }
@@ -59,14 +81,59 @@ public final class VectorBuilder {
 
     /** Adds the values of the rows from one up to another. */
     public void add(Vector vector, int from, int until) {
-        if (vector instanceof Vector.Longs other && other.form() == form && other.nulls() == null) {
-            System.arraycopy(other.values(), from, longs, size, until - from);
-            size += until - from;
+        add(vector, null, from, until);
+    }
+
+    /** Adds the values of {@code rows[from]} up to {@code rows[until]}. Null stands for all rows in their order. */
+    public void add(Vector vector, int[] rows, int from, int until) {
+        if (from == until) {
+            return;
+        }
+        if (vector instanceof Vector.Longs other && takesLongs(other.form())) {
+            copyLongs(other, rows, from, until);
+        } else if (vector instanceof Vector.Decimals other && amounts) {
+            add(other.values(), rows, from, until);
+        } else if (vector instanceof Vector.Decimals other
+                && hasOrTakesForm(other.values().form())) {
+            startScales();
+            for (int index = from; index < until; index++) {
+                scales[size + index - from] = other.scales()[rows == null ? index : rows[index]];
+            }
+            copyLongs(other.values(), rows, from, until);
         } else {
-            for (int row = from; row < until; row++) {
-                add(vector, row);
+            addEach(vector, rows, from, until);
+        }
+    }
+
+    private void addEach(Vector vector, int[] rows, int from, int until) {
+        for (int index = from; index < until; index++) {
+            int row = rows == null ? index : rows[index];
+            if (vector instanceof Vector.Coded coded && needsDictionary(coded.get(row))) {
+                dictionary().add(coded, rows, index, until, codes, size);
+                size += until - index;
+                return;
+            }
+            add(vector, row);
+        }
+    }
+
+    private void copyLongs(Vector.Longs source, int[] rows, int from, int until) {
+        int shift = size - from;
+        long[] values = source.values();
+        if (rows == null) {
+            System.arraycopy(values, from, longs, size, until - from);
+        } else {
+            for (int index = from; index < until; index++) {
+                longs[shift + index] = values[rows[index]];
             }
         }
+        if (source.nulls() != null) {
+            boolean[] flags = nulls();
+            for (int index = from; index < until; index++) {
+                flags[shift + index] = source.nulls()[rows == null ? index : rows[index]];
+            }
+        }
+        size += until - from;
     }
 
     /** Adds the next value that {@link RowCodec} wrote. */
@@ -79,32 +146,117 @@ public final class VectorBuilder {
         }
     }
 
-    private void startDictionary() {
-        Vector sofar = build();
-        form = null;
-        dictionary = new ArrayList<>();
-        codeByValue = new Object2IntOpenHashMap<>();
-        codeByValue.defaultReturnValue(-1);
-        codes = new int[longs.length];
+    private boolean hasOrTakesForm(LongForm its) {
+        if (form == null && codes == null) {
+            form = its;
+            longs = new long[capacity];
+        }
+        return form == its;
+    }
+
+    /** Fails, and changes no value, if longs cannot hold this one beside the others. */
+    private boolean tryAdd(LongForm its, long bits) {
+        long stored = bits;
+        if (!hasOrTakesForm(its)) {
+            int more = its.scale() - form.scale();
+            if (!isDecimal(its) || !isDecimal(form) || !(more > 0 ? tryRescaleAll(more) : canRescale(bits, -more))) {
+                return false;
+            }
+            if (!amounts) {
+                startScales();
+            }
+            form = its.number() > form.number() ? its : form;
+            stored = more >= 0 || bits == 0 ? bits : bits * Numerics.powerOfTen(-more);
+        }
+        if (scales != null) {
+            scales[size] = (byte) its.scale();
+        }
+        longs[size++] = stored;
+        return true;
+    }
+
+    private boolean isDecimal(LongForm its) {
+        return its.kind() == LongForm.Kind.NUMERIC || (amounts && its == LongForm.INTEGER);
+    }
+
+    private static boolean canRescale(long digits, int more) {
+        if (digits == 0 || more >= Numerics.COMPACT_DIGITS) {
+            return digits == 0;
+        }
+        long factor = Numerics.powerOfTen(more);
+        return Math.multiplyHigh(digits, factor) == (digits * factor) >> (Long.SIZE - 1);
+    }
+
+    private boolean tryRescaleAll(int more) {
         for (int row = 0; row < size; row++) {
-            codes[row] = codeOf(sofar.get(row));
+            if (!canRescale(longs[row], more) && (nulls == null || !nulls[row])) {
+                return false;
+            }
+        }
+        for (int row = 0; row < size && more < Numerics.COMPACT_DIGITS; row++) {
+            longs[row] *= Numerics.powerOfTen(more);
+        }
+        return true;
+    }
+
+    private void startScales() {
+        if (scales == null) {
+            scales = new byte[capacity];
+            Arrays.fill(scales, (byte) form.scale());
         }
     }
 
-    private int codeOf(Object value) {
-        int code = codeByValue.getInt(value);
-        if (code < 0) {
-            code = dictionary.size();
-            codeByValue.put(value, code);
-            dictionary.add(value);
+    /** Whether longs of a form may be put straight into {@link #longs}. */
+    boolean takesLongs(LongForm its) {
+        return hasOrTakesForm(its) && scales == null;
+    }
+
+    boolean needsDictionary(Object value) {
+        return codes != null || value instanceof String || (value != null && LongForm.of(value) == null);
+    }
+
+    /** Counts some more rows, which the caller puts into the arrays, and returns the first of them. */
+    int advance(int count) {
+        size += count;
+        return size - count;
+    }
+
+    long[] longs() {
+        return longs;
+    }
+
+    boolean[] nulls() {
+        nulls = nulls == null ? new boolean[capacity] : nulls;
+        return nulls;
+    }
+
+    /** Once there is a {@link #dictionary}. */
+    int[] codes() {
+        return codes;
+    }
+
+    /** Starts one, if there is none yet. */
+    Dictionary dictionary() {
+        if (dictionary == null) {
+            Vector sofar = size == 0 ? null : build();
+            form = null;
+            dictionary = new Dictionary();
+            codes = new int[capacity];
+            for (int row = 0; row < size; row++) {
+                codes[row] = dictionary.codeOf(sofar.get(row));
+            }
         }
-        return code;
+        return dictionary;
     }
 
     public Vector build() {
         if (codes != null) {
-            return new Vector.Coded(dictionary.toArray(), codes);
+            return new Vector.Coded(dictionary.values(), codes);
         }
-        return form == null ? new Vector.Coded(new Object[1], new int[size]) : new Vector.Longs(form, longs, nulls);
+        if (form == null) {
+            return Vectors.nulls(size);
+        }
+        var values = new Vector.Longs(form, longs, nulls);
+        return scales == null ? values : new Vector.Decimals(values, scales);
     }
 }

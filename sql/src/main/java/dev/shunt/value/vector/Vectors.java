@@ -12,6 +12,8 @@ public final class Vectors {
 
     private static final int[] ASCENDING = IntStream.range(0, Vector.MOST_ROWS).toArray();
 
+    private static final Vector NULLS = new Vector.Coded(new Object[1], new int[Vector.MOST_ROWS]);
+
     private Vectors() {}
 
     /** An array that starts with the numbers from 0 up to {@code count}. It may be shared, and must not be changed. */
@@ -19,25 +21,29 @@ public final class Vectors {
         return count <= ASCENDING.length ? ASCENDING : IntStream.range(0, count).toArray();
     }
 
-    /** Takes over the first {@code count} values: as longs if they share a form, and otherwise as they are. */
+    /** So many NULLs. */
+    public static Vector nulls(int count) {
+        return count <= Vector.MOST_ROWS ? NULLS : new Vector.Coded(new Object[1], new int[count]);
+    }
+
+    /** Takes over the first {@code count} values: as longs if those can hold them, and otherwise as they are. */
     public static Vector of(Object[] values, int count) {
-        LongForm form = null;
-        var longs = new long[count];
-        boolean[] nulls = null;
+        var builder = new VectorBuilder(count);
         for (int row = 0; row < count; row++) {
-            if (values[row] == null) {
-                nulls = nulls == null ? new boolean[count] : nulls;
-                nulls[row] = true;
-                continue;
-            }
-            LongForm its = LongForm.of(values[row]);
-            if (its == null || (form != null && its != form)) {
+            if (builder.needsDictionary(values[row])) {
                 return new Vector.Coded(values, ascending(count));
             }
-            form = its;
-            longs[row] = form.toLong(values[row]);
+            builder.add(values[row]);
         }
-        return form == null ? new Vector.Coded(new Object[1], new int[count]) : new Vector.Longs(form, longs, nulls);
+        return builder.build();
+    }
+
+    /** Longs that are ordered and equal as the values are in SQL, or null if the vector has none. */
+    public static Vector.Longs longsOf(Vector vector) {
+        if (vector instanceof Vector.Longs longs) {
+            return longs;
+        }
+        return vector instanceof Vector.Decimals decimals ? decimals.values() : null;
     }
 
     /** The values from one row up to another. */
@@ -48,6 +54,8 @@ public final class Vectors {
                         form,
                         Arrays.copyOfRange(values, from, until),
                         nulls == null ? null : Arrays.copyOfRange(nulls, from, until));
+            case Vector.Decimals(Vector.Longs values, byte[] scales) ->
+                new Vector.Decimals((Vector.Longs) slice(values, from, until), Arrays.copyOfRange(scales, from, until));
             case Vector.Coded(Object[] dictionary, int[] codes) ->
                 new Vector.Coded(dictionary, Arrays.copyOfRange(codes, from, until));
         };
@@ -55,18 +63,15 @@ public final class Vectors {
 
     /** The first {@code sizes[i]} values of each {@code pieces[i]}, one after another. */
     public static Vector concatenate(Vector[] pieces, int[] sizes) {
-        int total = Arrays.stream(sizes).sum();
-        LongForm form = null;
-        for (int piece = 0; piece < pieces.length; piece++) {
-            if (pieces[piece] instanceof Vector.Longs longs && (form == null || form == longs.form())) {
-                form = longs.form();
-            } else if (!isAllNull(pieces[piece], sizes[piece])) {
-                return concatenateCoded(pieces, sizes, total);
-            }
+        int total = 0;
+        for (int size : sizes) {
+            total += size;
         }
-        return form == null
-                ? new Vector.Coded(new Object[1], new int[total])
-                : concatenateLongs(form, pieces, sizes, total);
+        var all = new VectorBuilder(total);
+        for (int piece = 0; piece < pieces.length; piece++) {
+            all.add(pieces[piece], 0, sizes[piece]);
+        }
+        return all.build();
     }
 
     public static boolean isAllNull(Vector vector, int size) {
@@ -78,59 +83,47 @@ public final class Vectors {
         return true;
     }
 
-    private static Vector concatenateLongs(LongForm form, Vector[] pieces, int[] sizes, int total) {
-        var values = new long[total];
-        boolean[] nulls = null;
-        for (int piece = 0, offset = 0; piece < pieces.length; offset += sizes[piece++]) {
-            if (pieces[piece] instanceof Vector.Longs longs) {
-                System.arraycopy(longs.values(), 0, values, offset, sizes[piece]);
-                if (longs.nulls() == null) {
-                    continue;
-                }
-            }
-            nulls = nulls == null ? new boolean[total] : nulls;
-            for (int row = 0; row < sizes[piece]; row++) {
-                nulls[offset + row] = pieces[piece].isNull(row);
-            }
-        }
-        return new Vector.Longs(form, values, nulls);
-    }
-
-    private static Vector concatenateCoded(Vector[] pieces, int[] sizes, int total) {
-        var dictionary = new Dictionary();
-        var codes = new int[total];
-        for (int piece = 0, offset = 0; piece < pieces.length; offset += sizes[piece++]) {
-            boolean repeats = pieces[piece] instanceof Vector.Coded coded && Dictionary.repeats(coded, sizes[piece]);
-            dictionary.add(pieces[piece], sizes[piece], codes, offset, repeats);
-        }
-        return new Vector.Coded(dictionary.values(), codes);
+    /** Whether the first so many rows seem to have far fewer distinct values. */
+    public static boolean repeats(Vector.Coded vector, int size) {
+        return Dictionary.repeats(vector, 0, size);
     }
 
     /** The same values, with each in the dictionary once. */
     public static Vector.Coded distinct(Vector.Coded vector, int size) {
         var dictionary = new Dictionary();
-        var codes = new int[size];
-        dictionary.add(vector, size, codes, 0, true);
+        int[] codes = dictionary.codesOf(vector, 0, size);
         return new Vector.Coded(dictionary.values(), codes);
     }
 
-    /** About how much of the heap the first {@code size} values keep alive. */
+    /** The same values, in a vector that keeps no others alive. A selection has the dictionary of all that it was taken from. */
+    public static Vector trimmed(Vector vector, int size) {
+        return vector instanceof Vector.Coded coded && coded.dictionary().length > size
+                ? distinct(coded, size)
+                : vector;
+    }
+
+    /** About how much of the heap the first {@code size} values take, once they are {@linkplain #trimmed trimmed}. */
     public static long heapBytes(Vector vector, int size) {
         if (!(vector instanceof Vector.Coded(Object[] dictionary, int[] codes))) {
             return (long) Long.BYTES * size;
         }
         long bytes = (long) Integer.BYTES * size;
-        boolean byRow = dictionary.length > 2L * size + Vector.MOST_ROWS;
+        boolean byRow = dictionary.length > size;
         for (int index = 0; index < (byRow ? size : dictionary.length); index++) {
-            bytes += heapBytes(dictionary[byRow ? codes[index] : index]);
+            if (!byRow || index == 0 || codes[index] != codes[index - 1]) {
+                bytes += heapBytes(dictionary[byRow ? codes[index] : index]);
+            }
         }
         return bytes;
     }
 
-    private static long heapBytes(Object value) {
+    static long heapBytes(Object value) {
+        if (value instanceof String text) {
+            return 40L + text.length();
+        }
         return switch (value) {
             case null -> 0;
-            case String text -> 40L + text.length();
+
             case BigDecimal numeric -> Numerics.isCompact(numeric) ? 40 : 100 + numeric.precision() / 2;
             case Long _, Double _, Boolean _ -> 24;
             default -> 40L + RowCodec.encode(new Object[] {value}).length;

@@ -1,0 +1,56 @@
+package dev.shunt.value.vector;
+
+/**
+ * The values of one column that many {@link PackedColumns} share, such as the few statuses of an order. They are stored and decoded
+ * once for all, and are kept on the heap, so only a few short values that repeat are let in.
+ */
+final class CommonValues {
+    private static final int MOST_VALUES = 512;
+    private static final int MOST_HEAP_BYTES_OF_VALUE = 128;
+
+    /** How many vectors are not even tried after one did not fit. */
+    private static final int MOST_PAUSE = 64;
+
+    private final Dictionary values = new Dictionary();
+    private int pause;
+    private int nextPause;
+
+    /** The codes of the first so many rows. Null, with nothing added, if not all of their values can be common ones. */
+    int[] encode(Vector.Coded vector, int rows) {
+        if (pause > 0) {
+            pause--;
+            return null;
+        }
+        var own = new Dictionary();
+        int[] codes = own.codesOf(vector, 0, rows);
+        if (!fits(own, rows)) {
+            pause = nextPause;
+            nextPause = Math.min(MOST_PAUSE, 4 * nextPause + 4);
+            return null;
+        }
+        nextPause = 0;
+        var renumbered = new int[own.size()];
+        for (int code = 0; code < renumbered.length; code++) {
+            renumbered[code] = values.codeOf(own.get(code));
+        }
+        for (int row = 0; row < rows; row++) {
+            codes[row] = renumbered[codes[row]];
+        }
+        return codes;
+    }
+
+    private boolean fits(Dictionary own, int rows) {
+        int room = Math.min(MOST_VALUES - values.size(), rows / 2);
+        for (int code = 0; code < own.size(); code++) {
+            Object value = own.get(code);
+            if (values.find(value) < 0 && (--room < 0 || Vectors.heapBytes(value) > MOST_HEAP_BYTES_OF_VALUE)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    Object[] values() {
+        return values.values();
+    }
+}
