@@ -10,6 +10,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.StorageException;
 import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
+import dev.shunt.work.WorkFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -35,6 +36,9 @@ final class EpochFailures {
             case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
             case SqlException _,
                     StorageException _,
+                    WorkFailure.DamagedFile _,
+                    WorkFailure.DiskError _,
+                    WorkFailure.Cancelled _,
                     TransportException _,
                     CancellationException _,
                     IOException _,

@@ -38,6 +38,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
@@ -176,7 +177,8 @@ final class GenerationRun {
     private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
         Set<Integer> migrating;
         try {
-            migrating = engine.migratingSpaces(shard);
+            migrating =
+                    engine.migratingStores(shard).stream().map(StoreId::number).collect(Collectors.toSet());
         } catch (StorageException noLongerLed) {
             // It fails the checkpoint, as the save itself would have.
             return CompletableFuture.failedFuture(noLongerLed);

@@ -9,7 +9,6 @@ import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.BuildStep;
-import dev.shunt.engine.shard.BuiltRows;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.engine.shard.ShardReport;
 import java.util.ArrayList;
@@ -42,26 +41,8 @@ final class Backfills {
         var starting = new ArrayList<Backfill>();
         var attaching = new TreeSet<BackfillId>();
         var resuming = new TreeSet<BackfillId>();
-        if (order.advances() && !shards.isEmpty()) {
-            Shard any = shards.iterator().next();
-            for (Backfill backfill : program.backfills()) {
-                if (any.isSuspended(backfill)) {
-                    starting.add(backfill);
-                    resuming.add(backfill.id());
-                } else if (any.isWaiting(backfill) && order.agreed().done().containsAll(backfill.awaited())) {
-                    starting.add(backfill);
-                } else if (any.isRunning(backfill) && order.agreed().computed().contains(backfill.id())) {
-                    attaching.add(backfill.id());
-                }
-            }
-        }
         return new BuildStep(
-                order,
-                builder,
-                starting,
-                attaching,
-                new BuiltRows(order),
-                builder.begin(epoch, program, starting, resuming, order));
+                order, builder, starting, attaching, builder.begin(epoch, program, starting, resuming, order));
     }
 
     EpochOutcome end(Program program, BuildStep step, List<ShardReport> reports) {
@@ -70,11 +51,11 @@ final class Backfills {
         var done = new TreeSet<BackfillId>();
         for (Backfill backfill : program.backfills()) {
             all.add(backfill.id());
-            if (shards.stream().allMatch(shard -> shard.isDone(backfill))) {
+            if (step.order().advances()) {
                 done.add(backfill.id());
             }
         }
-        attached = new Attached(all, done, shards.stream().anyMatch(Shard::isApplying));
+        attached = new Attached(all, done, false);
         Map<StoreId, RowFailure> failures = new LinkedHashMap<>();
         Map<Integer, Long> written = new TreeMap<>();
         for (ShardReport report : reports) {

@@ -1,22 +1,25 @@
 package dev.shunt.engine;
 
-import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
 import dev.shunt.engine.build.ScanGrant;
+import dev.shunt.engine.exchange.Router;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.ProgramCompiler;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,7 +37,9 @@ import java.util.concurrent.Executor;
 public final class Engine {
     private final NavigableMap<ShardId, ShardState> states;
     private final Map<ShardId, Shard> shards = new ConcurrentHashMap<>();
-    private final int shardCount;
+    private final Router router;
+    private final ProgramCompiler compiler;
+    private final WorkContext pool;
     private final Tasks tasks;
     private final Exchange exchange;
     private final BulkBuilder builder;
@@ -43,8 +48,8 @@ public final class Engine {
     private Dataflow compiled;
     private Program program;
     private final NodeLimit nodeLimit;
-    private final Sizes sizes;
-    private EpochGuard latestGuard = new EpochGuard(WorkLimit.NONE, NodeLimit.NONE);
+
+    private EpochGuard latestGuard;
     private boolean continuesTransaction;
     private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
 
@@ -65,9 +70,11 @@ public final class Engine {
             }
         }
         this.states = new TreeMap<>(led);
-        this.shardCount = leaders.size();
+        this.router = new Router(self, leaders);
         this.nodeLimit = resources.limit();
-        this.sizes = resources.sizes();
+        this.pool = resources.pool();
+        this.latestGuard = new EpochGuard(WorkLimit.NONE, nodeLimit, pool);
+        this.compiler = new ProgramCompiler(leaders.size(), resources.sizes());
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox);
         this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
@@ -93,17 +100,18 @@ public final class Engine {
                 return latest.copy();
             }
             latest = outcome;
-            guard = continuesTransaction ? latestGuard.continued(limit) : new EpochGuard(limit, nodeLimit);
+            guard = continuesTransaction ? latestGuard.continued(limit) : new EpochGuard(limit, nodeLimit, pool);
             continuesTransaction = false;
             latestGuard = guard;
         }
         var _ = adopt(dataflow)
                 .thenCompose(_ -> tasks.submit(() -> backfills.begin(epoch, program, order)))
-                .thenCompose(step -> new EpochRun(epoch, program, states.navigableKeySet(), tasks, exchange)
+                .thenCompose(step -> new EpochRun(epoch, program, states.navigableKeySet(), tasks, router, exchange)
                         .start(id -> shard(id).begin(step, guard), changes)
                         .thenApply(reports -> backfills.end(program, step, reports)))
                 .whenComplete((result, failure) -> {
                     exchange.endEpoch(epoch);
+                    guard.close();
                     if (failure == null) {
                         outcome.complete(result);
                     } else {
@@ -124,7 +132,7 @@ public final class Engine {
             return CompletableFuture.completedFuture(null);
         }
         compiled = dataflow;
-        return tasks.submit(() -> program = Program.compile(dataflow, sizes))
+        return tasks.submit(() -> program = compiler.compile(dataflow))
                 .thenCompose(next -> tasks.submitEach(states.keySet(), id -> {
                     shard(id).adopt(next);
                     return id;
@@ -149,21 +157,21 @@ public final class Engine {
 
     private Shard shard(ShardId id) {
         if (!shards.containsKey(id)) {
-            shards.put(id, new Shard(id, shardCount, states.get(id)));
+            shards.put(id, new Shard(id, states.get(id), router));
         }
         return shards.get(id);
     }
 
-    /** The spaces of a led shard that a migration writes. Call it between epochs, after the first. */
-    public Set<Integer> migratingSpaces(ShardId shard) {
-        return shards.get(shard).migratingSpaces();
+    /** The stores that a migration writes on a led shard. Call it between epochs, after the first. */
+    public Set<StoreId> migratingStores(ShardId shard) {
+        return shards.get(shard).migratingStores();
     }
 
     /** The rows or entries written to a store on all the led shards so far. Call it between epochs. */
     public long written(Store store) {
         long total = 0;
         for (Shard shard : shards.values()) {
-            total += shard.written(store);
+            total += shard.written(store.id());
         }
         return total;
     }
@@ -180,7 +188,7 @@ public final class Engine {
         CompletableFuture<EpochOutcome> abandoned;
         synchronized (this) {
             abandoned = latest;
-            latestGuard.abandon();
+            latestGuard.close();
         }
         abandoned.completeExceptionally(new CancellationException("The engine is closed"));
         return drained;

@@ -34,8 +34,10 @@ final class Tasks {
 
     /** A task for each item, side by side. */
     <I, T> CompletableFuture<List<T>> submitEach(Collection<I> items, Function<I, T> work) {
-        List<CompletableFuture<T>> results =
-                items.stream().map(item -> submit(() -> work.apply(item))).toList();
+        return all(items.stream().map(item -> submit(() -> work.apply(item))).toList());
+    }
+
+    static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> results) {
         return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }

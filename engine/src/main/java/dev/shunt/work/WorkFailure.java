@@ -26,12 +26,19 @@ public abstract sealed class WorkFailure extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         private final transient WorkContext limit;
+        private final long mostBytes;
         private final String indivisible;
 
         OutOfMemory(WorkContext needy, WorkContext limit, long mostBytes, String indivisible) {
             super("%s needs more memory than the %d bytes of %s".formatted(needy, mostBytes, limit), null);
             this.limit = limit;
+            this.mostBytes = mostBytes;
             this.indivisible = indivisible;
+        }
+
+        /** Those of the {@link #limit}. */
+        public long mostBytes() {
+            return mostBytes;
         }
 
         /** Names the work if it alone is too large, however few rows are taken at a time. */

@@ -3,7 +3,7 @@ package dev.shunt.simulation.audit;
 import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.engine.program.Backfill;
-import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.ProgramCompiler;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.RunningMigration;
@@ -109,7 +109,8 @@ public final class ScanAudit implements Observer {
                     .flatMap(transition -> transition.fills().stream())
                     .collect(Collectors.toSet());
             runningBackfills = transitions.stream()
-                    .flatMap(transition -> Program.compile(transition, Sizes.STANDARD).backfills().stream())
+                    .flatMap(transition ->
+                            new ProgramCompiler(1, Sizes.STANDARD).compile(transition).backfills().stream())
                     .toList();
         }
         generation = state.generation().number();

@@ -3,6 +3,7 @@ package dev.shunt.engine.build;
 import dev.shunt.batch.Sizes;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.topology.NodeId;
+import dev.shunt.work.WorkContext;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -31,6 +32,10 @@ public record BuildResources(
     /** For a node whose generation, which knows how to send, has yet to start. */
     public BuildResources(Executor executor, int threads, long heapBytes, Supplier<SpillFile> spillFiles) {
         this(executor, threads, heapBytes, spillFiles, NodeLimit.NONE, Sizes.STANDARD, null);
+    }
+
+    public WorkContext pool() {
+        return WorkContext.ofNode(Long.MAX_VALUE, sizes);
     }
 
     public BuildResources within(NodeLimit other) {

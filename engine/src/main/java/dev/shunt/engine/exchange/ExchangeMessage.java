@@ -9,16 +9,16 @@ import java.util.List;
 public record ExchangeMessage(Round round, int part, int parts, Shipment shipment) {
     private static final int PART_BYTES = 1 << 20;
     private static final int LONGEST_HEADER = 32;
-    private static final int LONGEST_PARCEL_HEADER = 10;
+    private static final int USUAL_PARCEL_HEADER = 40;
 
-    /** Gives at least one part. */
+    /** Gives at least one part. All the parcels must be packed. */
     public static List<byte[]> encode(Round round, Shipment shipment) {
-        List<List<Parcel>> parts = split(shipment.parcels());
+        List<List<Parcel.Packed>> parts = split(shipment.parcels());
         List<byte[]> encoded = new ArrayList<>(parts.size());
-        for (List<Parcel> part : parts) {
+        for (List<Parcel.Packed> part : parts) {
             int capacity = LONGEST_HEADER;
-            for (Parcel parcel : part) {
-                capacity += LONGEST_PARCEL_HEADER + parcel.length();
+            for (Parcel.Packed parcel : part) {
+                capacity += USUAL_PARCEL_HEADER + parcel.bytes().length;
             }
             ByteWriter writer = new ByteWriter(capacity);
             writer.writeVarLong(round.epoch());
@@ -27,32 +27,31 @@ public record ExchangeMessage(Round round, int part, int parts, Shipment shipmen
             writer.writeVarLong(parts.size());
             writer.writeVarLong(shipment.busyLevel());
 
-            for (Parcel parcel : part) {
-                writer.writeVarLong(parcel.shard());
-                writer.writeVarLong(parcel.length());
-                writer.writeBytes(parcel.bytes(), parcel.offset(), parcel.length());
+            for (Parcel.Packed parcel : part) {
+                parcel.writeTo(writer);
             }
             encoded.add(writer.toByteArray());
         }
         return encoded;
     }
 
-    private static List<List<Parcel>> split(List<Parcel> parcels) {
-        List<List<Parcel>> parts = new ArrayList<>();
+    private static List<List<Parcel.Packed>> split(List<Parcel> parcels) {
+        List<List<Parcel.Packed>> parts = new ArrayList<>();
         parts.add(new ArrayList<>());
         long bytes = 0;
-        for (Parcel parcel : parcels) {
-            if (bytes > 0 && bytes + parcel.length() > PART_BYTES) {
+        for (Parcel each : parcels) {
+            var parcel = (Parcel.Packed) each;
+            if (bytes > 0 && bytes + parcel.bytes().length > PART_BYTES) {
                 parts.add(new ArrayList<>());
                 bytes = 0;
             }
             parts.getLast().add(parcel);
-            bytes += parcel.length();
+            bytes += parcel.bytes().length;
         }
         return parts;
     }
 
-    /** Reads only the headers; the parcels still lie in {@code bytes}. */
+    /** The parcels stay packed. */
     public static ExchangeMessage decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Round round = new Round(reader.readVarLong(), reader.readVarInt());
@@ -62,10 +61,7 @@ public record ExchangeMessage(Round round, int part, int parts, Shipment shipmen
 
         List<Parcel> parcels = new ArrayList<>();
         while (reader.hasRemaining()) {
-            int shard = reader.readVarInt();
-            int length = reader.readVarInt();
-            parcels.add(new Parcel(shard, bytes, reader.position(), length));
-            reader.skip(length);
+            parcels.add(Parcel.Packed.read(reader));
         }
         return new ExchangeMessage(round, part, parts, new Shipment(parcels, busyLevel));
     }

@@ -1,33 +1,56 @@
 package dev.shunt.engine.exchange;
 
-import dev.shunt.value.ByteReader;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.engine.program.Inlet;
+import dev.shunt.engine.program.StoreNode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** One shard's parcels for one level. They are unpacked a store at a time, so that few partial aggregates are alive at once. */
+/** What one shard was sent for one level. It is unpacked a piece at a time, on the shard's thread. */
 public final class Inbox {
-    private final Int2ObjectMap<List<Section>> sectionsByInlet = new Int2ObjectOpenHashMap<>();
+    public static final Inbox EMPTY = new Inbox();
 
-    public Inbox(List<Parcel> parcels) {
+    /** Some rows of one inlet. */
+    public record Piece(Inlet inlet, Supplier<WeightedBatch> rows) {}
+
+    private final Int2ObjectMap<List<Piece>> piecesByStore = new Int2ObjectOpenHashMap<>();
+
+    private Inbox() {}
+
+    /** One for each shard that gets anything, by its number. */
+    public static Int2ObjectMap<Inbox> sort(List<Parcel> parcels, List<Inlet> inlets) {
+        var inboxes = new Int2ObjectOpenHashMap<Inbox>();
         for (Parcel parcel : parcels) {
-            ByteReader reader = new ByteReader(parcel.bytes(), parcel.offset(), parcel.length());
-            while (reader.hasRemaining()) {
-                int inlet = reader.readInt();
-                int length = reader.readInt();
-                int partials = reader.readInt();
-                sectionsByInlet
-                        .computeIfAbsent(inlet, _ -> new ArrayList<>())
-                        .add(new Section(parcel.bytes(), reader.position(), length, partials));
-                reader.skip(length);
+            Inlet inlet = inlets.get(parcel.inlet());
+            switch (parcel) {
+                case Parcel.Plain plain -> add(inboxes, plain.shard(), new Piece(inlet, plain::rows));
+                case Parcel.Packed packed -> {
+                    for (int index = 0; index < packed.shards().length; index++) {
+                        int place = index;
+                        add(inboxes, packed.shards()[place], new Piece(inlet, () -> packed.unpack(place)));
+                    }
+                }
             }
         }
+        return inboxes;
     }
 
-    /** What all shards sent to a store, or to a backfill, by its index. */
-    public List<Section> take(int inlet) {
-        List<Section> sections = sectionsByInlet.remove(inlet);
-        return sections == null ? List.of() : sections;
+    private static void add(Int2ObjectMap<Inbox> inboxes, int shard, Piece piece) {
+        inboxes.computeIfAbsent(shard, _ -> new Inbox())
+                .piecesByStore
+                .computeIfAbsent(piece.inlet.target().index(), _ -> new ArrayList<>())
+                .add(piece);
+    }
+
+    public boolean isEmpty() {
+        return piecesByStore.isEmpty();
+    }
+
+    public List<Piece> take(StoreNode store) {
+        List<Piece> pieces = isEmpty() ? null : piecesByStore.remove(store.index());
+        return pieces == null ? List.of() : pieces;
     }
 }

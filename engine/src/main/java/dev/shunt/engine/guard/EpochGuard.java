@@ -2,6 +2,8 @@ package dev.shunt.engine.guard;
 
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,16 +17,11 @@ import java.util.function.ToLongFunction;
 
 /**
  * Watches one epoch on one node, for all its shards. The engine does each piece of work {@linkplain ShardGuard#run on behalf
- * of} some stores. Every loop that can multiply rows {@linkplain #countRows counts} them, and whatever keeps long values or
- * whole partitions counts their bytes before it takes more. The epoch fails with a {@link StoreFailure} if that work
+ * of} some stores. Its {@link WorkContext} counts the rows that it looks at, and the bytes that it
+ * holds. The epoch fails with a {@link StoreFailure} if that work
  * throws, or passes the {@link WorkLimit} or the {@link NodeLimit}.
  */
-public final class EpochGuard {
-    /** Loops count after so many rows, which keeps the shared counters out of their way. */
-    public static final int ROWS_BETWEEN_COUNTS = 1024;
-
-    private static final int KEY_BYTES_PER_STEP = 16;
-
+public final class EpochGuard implements AutoCloseable {
     /** Some six seconds. The limit grows with a node's cores, but what is foreseen is work for only one of them. */
     private static final long MOST_STEPS_AT_ONCE = 24_000_000;
 
@@ -33,18 +30,34 @@ public final class EpochGuard {
 
     final WorkLimit limit;
     final NodeLimit node;
+
+    private final WorkContext pool;
+
+    /** All of the epoch. */
+    final WorkContext whole;
+
+    /** What stores must hold. When it is full, the epoch fails. */
+    private final WorkContext held;
+
+    /** What can spill. */
+    final WorkContext buffers;
+
     private final Map<List<StoreId>, Account> accounts = new ConcurrentHashMap<>();
     private final Map<ShardId, TimeSheet> sheets;
     private final AtomicLong excessSteps = new AtomicLong();
-    private final AtomicLong heldBytes = new AtomicLong();
+
     private final AtomicReference<StoreFailure> failure = new AtomicReference<>();
     private volatile boolean abandoned;
 
-    public EpochGuard(WorkLimit limit, NodeLimit node) {
-        this(limit, node, new ConcurrentHashMap<>());
+    public EpochGuard(WorkLimit limit, NodeLimit node, WorkContext pool) {
+        this(limit, node, pool, new ConcurrentHashMap<>());
     }
 
-    private EpochGuard(WorkLimit limit, NodeLimit node, Map<ShardId, TimeSheet> sheets) {
+    private EpochGuard(WorkLimit limit, NodeLimit node, WorkContext pool, Map<ShardId, TimeSheet> sheets) {
+        this.pool = pool;
+        whole = pool.child("an epoch", Long.MAX_VALUE);
+        held = whole.child("an epoch's stores", node.bytes());
+        buffers = whole.child("an epoch's changes", node.bytes() / 2);
         this.limit = limit;
         this.node = node;
         this.sheets = sheets;
@@ -52,62 +65,37 @@ public final class EpochGuard {
 
     /** For the next epoch of the same transaction. No other write shows before its last, so their times add up. */
     public EpochGuard continued(WorkLimit next) {
-        return new EpochGuard(next, node, sheets);
+        return new EpochGuard(next, node, pool, sheets);
     }
 
     public ShardGuard forShard(ShardId shard) {
         return new ShardGuard(this, sheets.computeIfAbsent(shard, _ -> new TimeSheet(node.epochTime())));
     }
 
-    /** Counts rows that were looked at. Outside {@link ShardGuard#run} this and the following do nothing. */
-    public static void countRows(long rows) {
-        if (ShardGuard.CURRENT.isBound()) {
-            ShardGuard.CURRENT.get().countSteps(rows);
-        }
-    }
+    // These count nothing, and go with the row operators that call them.
+    public static final int ROWS_BETWEEN_COUNTS = 1024;
 
-    /** Fails now if so many rows, which are certain to be counted, will pass the limit. Others wait for as long as that would take. */
-    public static void foreseeRows(long rows) {
-        if (ShardGuard.CURRENT.isBound()) {
-            ShardGuard.CURRENT.get().foreseeSteps(rows);
-        }
-    }
+    public static void countRows(long rows) {}
 
-    /** Counts entries that are held in memory, whose keys have so many bytes in all. */
-    public static void countEntries(long entries, long keyBytes) {
-        countRows(entries * WorkLimit.STEPS_PER_ENTRY + keyBytes / KEY_BYTES_PER_STEP);
-    }
+    public static void foreseeRows(long rows) {}
 
-    /** Counts bytes that are on their way into the state, and so stay until the epoch ends. */
-    public static void keep(long bytes) {
-        if (bytes > 0 && ShardGuard.CURRENT.isBound()) {
-            ShardGuard.CURRENT.get().keep(bytes);
-        }
-    }
+    public static void countEntries(long entries, long keyBytes) {}
 
-    /** Counts bytes until they are given back, or the store's readers have had its changes. */
-    public static void hold(long bytes) {
-        if (bytes != 0 && ShardGuard.CURRENT.isBound()) {
-            ShardGuard.CURRENT.get().hold(bytes);
-        }
-    }
+    public static void keep(long bytes) {}
 
-    public static void giveBack(long bytes) {
-        hold(-bytes);
-    }
+    public static void hold(long bytes) {}
 
-    /** Runs work that shorter epochs would not make any smaller. */
+    public static void giveBack(long bytes) {}
+
     public static void indivisibly(String what, Runnable work) {
-        if (ShardGuard.CURRENT.isBound()) {
-            ShardGuard.CURRENT.get().indivisibly(what, work);
-        } else {
-            work.run();
-        }
+        work.run();
     }
 
-    /** Makes every shard stop at its next count, even inside a function. */
-    public void abandon() {
+    /** Gives its memory back, and makes any shard that still runs stop at its next count, even inside a function. */
+    @Override
+    public void close() {
         abandoned = true;
+        whole.close();
     }
 
     void checkNotAbandoned() {
@@ -129,6 +117,19 @@ public final class EpochGuard {
         return accounts.computeIfAbsent(stores, _ -> new Account());
     }
 
+    /** Blames those that hold the most, with what some stores have just been refused. */
+    StoreFailure outOfMemory(List<StoreId> refused, WorkFailure.OutOfMemory failure) {
+        return stop(failure.indivisible()
+                .map(what -> StoreFailure.indivisible(
+                        refused, "%s needs over %d MB of a node's memory".formatted(what, node.bytes() >> 20)))
+                .orElseGet(() -> {
+                    // The refused work has let go of some on its way here, but together they had wanted more than all.
+                    Account own = accountOf(refused);
+                    long missing = Math.max(1, Math.min(node.bytes(), failure.mostBytes()) - held.bytes());
+                    return overrun(account -> account.memory.bytes() + (account.equals(own) ? missing : 0));
+                }));
+    }
+
     private StoreFailure overrun(ToLongFunction<Account> excess) {
         var measured = new HashMap<List<StoreId>, Long>();
         accounts.forEach((stores, account) -> measured.put(stores, excess.applyAsLong(account)));
@@ -148,7 +149,7 @@ public final class EpochGuard {
     /** What some stores have taken on all shards. */
     final class Account {
         private final AtomicLong steps = new AtomicLong();
-        private final AtomicLong bytes = new AtomicLong();
+        final WorkContext memory = held.child("a store", Long.MAX_VALUE);
 
         void addSteps(long more) {
             checkNotAbandoned();
@@ -165,13 +166,6 @@ public final class EpochGuard {
                 addSteps(more);
             } else if (beyond > MOST_STEPS_AT_ONCE && !limit.equals(WorkLimit.NONE)) {
                 throw stop(overrun(account -> account.equals(this) ? beyond : 0));
-            }
-        }
-
-        void addBytes(long more) {
-            bytes.addAndGet(more);
-            if (heldBytes.addAndGet(more) > node.bytes() && more > 0) {
-                throw stop(overrun(account -> account.bytes.get()));
             }
         }
     }

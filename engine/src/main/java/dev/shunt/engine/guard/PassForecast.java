@@ -1,5 +1,9 @@
 package dev.shunt.engine.guard;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,44 +27,50 @@ final class PassForecast {
     private final long limitNanos;
     private final double[] nanosPerRow = new double[BATCHES_JUDGED];
     private int batches;
-    private int rowsLeft;
+    private long rowsDone;
+    private long rowsLeft;
     private int batchRows = FIRST_ROWS;
     private long spentNanos;
 
-    PassForecast(int rows, Duration limit) {
+    PassForecast(long rows, Duration limit) {
         rowsLeft = rows;
         limitNanos = limit.toNanos();
     }
 
-    /** The same rows, beginning with so many that were evenly spread. The others keep their order. */
-    static <T> List<T> withSampleFirst(List<T> rows, int count) {
-        var sample = new ArrayList<T>(rows.size());
-        var others = new ArrayList<T>(rows.size() - count);
-        for (int index = 0; index < rows.size(); index++) {
-            // The middles of equal parts.
-            boolean chosen = sample.size() < count && index == (2L * sample.size() + 1) * rows.size() / (2L * count);
-            (chosen ? sample : others).add(rows.get(index));
+    /** About a batch of the rows that are left, evenly spread. {@code all} starts at the first of the pass. */
+    List<WeightedBatch> sampleOfRest(BatchCursor all) {
+        long stride = Math.max(1, rowsLeft / batchRows);
+        long next = rowsDone + stride / 2;
+        var sample = new ArrayList<WeightedBatch>();
+        for (WeightedBatch batch = all.next(); batch != null; batch = all.next()) {
+            var chosen = new IntArrayList();
+            for (; next < batch.size(); next += stride) {
+                chosen.add((int) next);
+            }
+            next -= batch.size();
+            if (!chosen.isEmpty()) {
+                sample.add(batch.select(chosen.elements(), chosen.size()));
+            }
         }
-        sample.addAll(others);
         return sample;
     }
 
     int nextRows() {
-        return Math.min(rowsLeft, batchRows);
+        return batchRows;
     }
 
-    /** The batch of {@link #nextRows} has been computed. */
-    void took(long nanos) {
-        int rows = nextRows();
+    /** The next so many rows have been computed. */
+    void took(int rows, long nanos) {
+        rowsDone += rows;
         rowsLeft -= rows;
-        spentNanos += nanos;
-        nanosPerRow[batches++ % BATCHES_JUDGED] = (double) nanos / rows;
-        batchRows = Math.clamp(rows * BATCH_NANOS / Math.max(1, nanos), LEAST_ROWS, EpochGuard.ROWS_BETWEEN_COUNTS);
+        tried(rows, nanos);
     }
 
-    /** Whether it is worth noting where the time goes. */
-    boolean isCostly() {
-        return spentNanos > limitNanos / 8;
+    /** So many have been computed, but are still left. */
+    void tried(int rows, long nanos) {
+        spentNanos += nanos;
+        nanosPerRow[batches++ % BATCHES_JUDGED] = (double) nanos / Math.max(1, rows);
+        batchRows = Math.clamp(rows * BATCH_NANOS / Math.max(1, nanos), LEAST_ROWS, Vector.MOST_ROWS);
     }
 
     /** Not before the limit has been spent, by when the code is compiled, and not if starting again would take longer. */

@@ -1,17 +1,23 @@
 package dev.shunt.engine.guard;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.storage.StorageException;
-import dev.shunt.value.Supervision;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
+import dev.shunt.work.WorkMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** One shard's end of an {@link EpochGuard}, for one thread at a time. It supervises the expressions that the shard evaluates. */
-public final class ShardGuard implements Supervision.Supervisor {
-    static final ScopedValue<ShardGuard> CURRENT = ScopedValue.newInstance();
+/** One shard's end of an {@link EpochGuard}, for one thread at a time. It monitors the contexts that it gives out. */
+public final class ShardGuard implements WorkMonitor {
 
     /** Some fifty times what they usually take, as in code that is not compiled yet. */
     private static final long NANOS_TO_EVALUATE = 40_000;
@@ -20,11 +26,17 @@ public final class ShardGuard implements Supervision.Supervisor {
     private static final long NANOS_TO_LOOK_UP = 250_000;
 
     private static final long NANOS_PER_STEP = 250;
+    private static final int LONG_BYTES_PER_STEP = 16;
+    private static final long OVERWHELMING_STEPS = 1L << 44;
+    private static final long MOST_BYTES_OF_A_BATCH = 4 << 20;
+
+    /** Fewer cannot take long without passing some store's own allowance. */
+    private static final int LEAST_ROWS_FORECAST = 2 * Vector.MOST_ROWS;
 
     private final EpochGuard epoch;
     private final TimeSheet sheet;
     private final Stopwatch stopwatch;
-    private final RowBytes row;
+
     private final Map<List<StoreId>, Share> shares = new HashMap<>();
     private Share current;
     private boolean interrupted;
@@ -39,13 +51,17 @@ public final class ShardGuard implements Supervision.Supervisor {
         private final EpochGuard.Account account;
         private final TimeSheet.Line time;
         private long ordinaryRows = epoch.limit.ordinarySteps() / WorkLimit.STEPS_PER_ENTRY;
-        private long heldBytes;
+        private final WorkContext work;
+        private final WorkContext.Reservation kept;
+        private long keptBytes;
         private long spentNanos;
 
         Share(List<StoreId> stores) {
             this.stores = stores;
             account = epoch.accountOf(stores);
             time = sheet.lineOf(stores);
+            work = account.memory.child("a store on a shard", Long.MAX_VALUE, ShardGuard.this);
+            kept = work.newReservation();
         }
     }
 
@@ -53,67 +69,89 @@ public final class ShardGuard implements Supervision.Supervisor {
         this.epoch = epoch;
         this.sheet = sheet;
         stopwatch = new Stopwatch(epoch.node.meter());
-        row = new RowBytes(epoch.node.meter());
+    }
+
+    /** For work that no store can be blamed for, as that of tables. */
+    public WorkContext unlimited() {
+        return epoch.whole;
+    }
+
+    /** For memory that its user can do without. */
+    public WorkContext buffers() {
+        return epoch.buffers;
+    }
+
+    /** How much the long values that are computed of one batch may take, before it is cut into parts. */
+    public long bytesOfABatch() {
+        return Math.min(MOST_BYTES_OF_A_BATCH, epoch.node.bytes() / 4);
     }
 
     /** Calls may be nested, and the innermost is charged. */
-    public void run(List<StoreId> stores, Runnable work) {
+    public void run(List<StoreId> stores, Consumer<WorkContext> work) {
         Share outer = current;
         if (outer == null) {
             stopwatch.resume();
         } else {
-            release();
             endTurn();
         }
         current = shares.computeIfAbsent(stores, Share::new);
         epoch.node.trail().mark(stores, false);
         try {
-            runUntimed(stores, () -> {
-                if (outer == null) {
-                    ScopedValue.where(CURRENT, this).run(() -> supervise(work));
-                } else {
-                    work.run();
-                }
-            });
+            work.accept(current.work);
             endTurn();
-        } catch (StorageException failure) {
+        } catch (WorkFailure.OutOfMemory full) {
+            throw epoch.outOfMemory(stores, full);
+        } catch (StorageException | WorkFailure.DiskError | WorkFailure.DamagedFile failure) {
             if (!interrupted) {
                 interrupted = true;
                 epoch.node.trail().interrupt(stores);
             }
             throw failure;
+        } catch (RuntimeException | StackOverflowError | AssertionError other) {
+            throw attribute(stores, other);
         } finally {
-            release();
             current = outer;
             epoch.node.trail().mark(outer == null ? List.of() : outer.stores, false);
         }
     }
 
-    /** Within {@link #run}, gives the rows to the work in batches. If all would take too long, it blames the stores that take the time. */
-    public <T> void inBatches(List<T> rows, Consumer<List<T>> work) {
-        var forecast = new PassForecast(rows.size(), epoch.node.epochTime());
-        Map<List<StoreId>, Long> spentBefore = Map.of();
-        try {
-            for (List<T> left = rows; !left.isEmpty(); ) {
-                int count = forecast.nextRows();
-                // Rows that lie together are often alike, and say nothing of the rest.
-                boolean suspect = timesEachTurn && forecast.isTooLong();
-                left = suspect ? PassForecast.withSampleFirst(left, count) : left;
+    /**
+     * Within {@link #run}, gives so many rows to the work. If all would take too long, it blames the stores that take the time.
+     *
+     * @param trial does the same work, but throws its results away
+     */
+    public void inBatches(
+            long size, Supplier<BatchCursor> rows, Consumer<WeightedBatch> work, Consumer<WeightedBatch> trial) {
+        BatchCursor cursor = rows.get();
+        if (size < LEAST_ROWS_FORECAST) {
+            cursor.toList().forEach(work);
+            return;
+        }
+        var forecast = new PassForecast(size, epoch.node.epochTime());
+        for (WeightedBatch batch = cursor.next(); batch != null; batch = cursor.next()) {
+            for (int from = 0, count; from < batch.size(); from += count) {
+                count = Math.min(forecast.nextRows(), batch.size() - from);
                 long before = spentNanos;
-                work.accept(left.subList(0, count));
-                forecast.took(spentNanos - before);
-                left = left.subList(count, left.size());
-                if (suspect && forecast.isTooLong()) {
-                    throw epoch.stop(EpochGuard.blame(spentSince(spentBefore)));
-                }
-                if (!timesEachTurn && forecast.isCostly()) {
-                    timesEachTurn = true;
-                    chargeTime(stopwatch.exactLap());
-                    spentBefore = spentSince(Map.of());
+                work.accept(count == batch.size() ? batch : batch.slice(from, from + count));
+                forecast.took(count, spentNanos - before);
+                if (forecast.isTooLong()) {
+                    judge(forecast, forecast.sampleOfRest(rows.get()), trial);
                 }
             }
-        } finally {
-            timesEachTurn = false;
+        }
+    }
+
+    /** Rows that lie together are often alike, and say nothing of the rest. So a sample of the rest has the last word. */
+    private void judge(PassForecast forecast, List<WeightedBatch> sample, Consumer<WeightedBatch> trial) {
+        chargeTime(stopwatch.exactLap());
+        timesEachTurn = true;
+        Map<List<StoreId>, Long> spentBefore = spentSince(Map.of());
+        long before = spentNanos;
+        sample.forEach(trial);
+        timesEachTurn = false;
+        forecast.tried(sample.stream().mapToInt(WeightedBatch::size).sum(), spentNanos - before);
+        if (forecast.isTooLong()) {
+            throw epoch.stop(EpochGuard.blame(spentSince(spentBefore)));
         }
     }
 
@@ -127,22 +165,26 @@ public final class ShardGuard implements Supervision.Supervisor {
         return spent;
     }
 
-    private void supervise(Runnable work) {
-        Supervision.call(this, () -> {
-            work.run();
-            return null;
-        });
-    }
-
-    /** For work that is bounded in another way. A failure of the disk is the node's and not the stores', so it passes through. */
+    /** For work that is bounded in another way. */
     public static void runUntimed(List<StoreId> stores, Runnable work) {
         try {
             work.run();
-        } catch (StoreFailure | StorageException | CancellationException notTheirs) {
-            throw notTheirs;
-        } catch (RuntimeException | StackOverflowError | AssertionError bug) {
-            throw new StoreFailure(stores, bug);
+        } catch (RuntimeException | StackOverflowError | AssertionError failure) {
+            throw attribute(stores, failure);
         }
+    }
+
+    /** A failure of the disk is the node's and not the stores', so it passes through. */
+    private static RuntimeException attribute(List<StoreId> stores, Throwable failure) {
+        return switch (failure) {
+            case StoreFailure _,
+                    StorageException _,
+                    CancellationException _,
+                    WorkFailure.DiskError _,
+                    WorkFailure.DamagedFile _,
+                    WorkFailure.Cancelled _ -> (RuntimeException) failure;
+            case Throwable bug -> new StoreFailure(stores, bug);
+        };
     }
 
     /** Gives the running work time to evaluate its expressions for so many rows. */
@@ -163,75 +205,64 @@ public final class ShardGuard implements Supervision.Supervisor {
         current.time.add(-ordinary * nanosEach);
     }
 
-    /** Nobody needs the store's changes any more. */
-    public void changesPassedOn(StoreId store) {
-        Share share = shares.get(List.of(store));
-        if (share != null && share.heldBytes != 0) {
-            share.account.addBytes(-share.heldBytes);
-            share.heldBytes = 0;
-        }
-    }
-
-    void countSteps(long steps) {
+    @Override
+    public void countSteps(long steps) {
         current.account.addSteps(steps);
         current.time.add(-steps * NANOS_PER_STEP);
         chargeTime();
     }
 
-    void foreseeSteps(long steps) {
+    @Override
+    public void foreseeSteps(long steps) {
         current.account.foreseeSteps(steps);
     }
 
-    /** Outside {@link #run}, counts bytes until the epoch ends. */
+    /** Counts rows that are sent to a store, whose long values have so many bytes. */
+    public void countEntries(long rows, long longBytes) {
+        keep(longBytes);
+        countSteps(rows * WorkLimit.STEPS_PER_ENTRY + longBytes / LONG_BYTES_PER_STEP);
+    }
+
+    /** The running store is about to apply these additions. */
+    public void applying(StoreId store, Map<String, Trace> additions) {
+        if (epoch.node.extraWork().overwhelms(store, additions)) {
+            countSteps(OVERWHELMING_STEPS);
+        }
+    }
+
+    /** Counts bytes that are on their way into the state, and so stay until the epoch ends. */
+    public void keep(long bytes) {
+        if (bytes > 0) {
+            current.kept.resize(current.keptBytes + bytes);
+            current.keptBytes += bytes;
+        }
+    }
+
+    /** The same outside {@link #run}. */
     public void keep(List<StoreId> stores, long bytes) {
         if (!stores.isEmpty()) {
-            epoch.accountOf(stores).addBytes(bytes);
+            run(stores, _ -> keep(bytes));
         }
     }
 
-    void keep(long bytes) {
-        current.account.addBytes(bytes);
-    }
-
-    void indivisibly(String what, Runnable work) {
-        Share share = current;
-        long before = share.heldBytes;
-        try {
-            work.run();
-        } catch (StoreFailure overrun) {
-            // Other work may have taken most of the memory.
-            throw share.heldBytes - before > epoch.node.bytes() / 4 * 3
-                    ? StoreFailure.indivisible(
-                            share.stores,
-                            "%s needs over %d MB of a node's memory".formatted(what, epoch.node.bytes() >> 20))
-                    : overrun;
-        }
-    }
-
-    @Override
-    public void hold(long bytes) {
-        current.heldBytes += bytes;
-        current.account.addBytes(bytes);
-    }
-
-    @Override
-    public void check() {
-        if (stopwatch.tick()) {
-            epoch.checkNotAbandoned();
+    /** Stops the work if the epoch is over, or the running stores have had their time. */
+    public void betweenBatches() {
+        epoch.checkNotAbandoned();
+        if (current != null) {
             chargeTime();
         }
     }
 
     @Override
-    public void reserve(long bytes) {
-        current.account.addBytes(row.reserve(bytes));
+    public void check() {
+        if (stopwatch.tick()) {
+            betweenBatches();
+        }
     }
 
     @Override
-    public void release() {
-        if (row.total() > 0) {
-            current.account.addBytes(-row.release());
-        }
+    public long allocatedBytes() {
+        return epoch.node.meter().allocatedBytes();
     }
 
     private void endTurn() {

@@ -1,9 +1,12 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -12,8 +15,6 @@ import java.util.stream.IntStream;
  * All that one store is still owed: the rows that the sources of some of its inputs already have. It is one stage of a
  * migration, and its store gets it as a whole or not at all.
  *
- * @param inlet names, in an epoch's messages, the way by which these inputs' changes enter the store. It lies beyond the
- *     {@link StoreNode#index indexes} of all stores
  * @param inputs one for each input and each segment that the input adds to
  * @param shapes the segments that it builds
  * @param asChanges whether the store must take the result as changes. Otherwise the segments are simply put under it
@@ -23,12 +24,41 @@ import java.util.stream.IntStream;
 public record Backfill(
         BackfillId id,
         StoreNode.Derived target,
-        int inlet,
+
         List<BatchInput> inputs,
         List<PartShape> shapes,
         boolean asChanges,
         Set<BackfillId> awaited,
         Set<StoreId> reaches) {
+    static List<Backfill> allOf(List<StoreNode> nodes) {
+        var order = new BackfillOrder(
+                new Dataflow(nodes.stream().map(StoreNode::store).toList()));
+        var backfills = new ArrayList<Backfill>();
+        for (StoreNode node : nodes) {
+            order.idOf(node.store().id()).ifPresent(id -> {
+                var target = (StoreNode.Derived) node;
+                List<BatchInput> inputs = BackfillOrder.owed(target.store()).stream()
+                        .flatMap(input -> target.operator().inputs(input).stream())
+                        .toList();
+                List<PartShape> shapes =
+                        inputs.stream().map(BatchInput::shape).distinct().toList();
+                backfills.add(new Backfill(
+                        id,
+                        target,
+                        inputs,
+                        shapes,
+                        order.isTakenAsChanges(id),
+                        order.awaitedBy(id),
+                        order.reachedBy(id)));
+            });
+        }
+        return backfills;
+    }
+
+    public boolean owes(StoreInput input) {
+        return input.fill().isPresent();
+    }
+
     /** Each is scanned once on each shard. */
     public List<Source> sources() {
         return inputs.stream()

@@ -1,31 +1,24 @@
 package dev.shunt.engine.program;
 
-import dev.shunt.engine.join.Join;
-import dev.shunt.engine.store.CompiledInput;
-import dev.shunt.engine.store.FedValues;
-import dev.shunt.expression.SharedCalls;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.group.FedValues;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** One source and all the inputs that read it, so that its changes are found once. */
-public record SourceNode(Input input, List<InputNode> inputs) {
-    /** Where the changes come from; the numbers are {@link StoreNode#index indexes}. */
-    public sealed interface Input {
-        record Unit() implements Input {}
+public record SourceNode(Origin origin, List<InputNode> inputs) {
+    /** Where the changes come from. */
+    public sealed interface Origin {
+        record Stored(StoreNode store) implements Origin {}
 
-        record Stored(int store) implements Input {}
+        record Values(StoreNode store, FedValues values) implements Origin {}
 
-        record Values(int store, FedValues values) implements Input {}
-
-        record Joined(int left, int right, Join join) implements Input {}
+        /** @param columns those that it reads of each of its stores */
+        record Joined(Map<StoreId, BitSet> columns, SourceOperator operator) implements Origin {}
     }
 
-    /**
-     * One input of the source.
-     *
-     * @param inlet the index of the target, or the inlet of its {@link Backfill} if the input is part of that
-     * @param mask the columns that the input reads
-     * @param shared the calls that the source's inputs have in common. The compiled input takes rows that are widened for them
-     */
-    public record InputNode(
-            StoreNode.Derived target, int inlet, long mask, SharedCalls shared, CompiledInput compiledInput) {}
+    /** @param inlets one for each of the batches that the compiled input makes */
+    public record InputNode(StoreNode.Derived target, boolean owed, CompiledFlow flow, List<Inlet> inlets) {}
 }

@@ -19,5 +19,5 @@ public record BuildStep(
         BulkBuilder builder,
         List<Backfill> starting,
         Set<BackfillId> attaching,
-        BuiltRows builtRows,
+
         Consumer<ShardSnapshot> scans) {}

@@ -1,22 +1,27 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.StoreReader;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.StateReader;
-import dev.shunt.value.ByteReader;
-import dev.shunt.value.RowCodec;
+import dev.shunt.trace.Trace;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Remembers the first row of each check, so that an epoch reads only the checks that it wrote. */
@@ -25,39 +30,61 @@ final class Checks {
     private static final int MOST_CHARACTERS = 400;
 
     private final StateReader state;
-    private Map<StoreId, Optional<RowFailure>> firstRows = Map.of();
+    private Map<StoreId, Watched> checks = Map.of();
+
+    /** The first row that some traces of a check have. */
+    private static final class Watched {
+        private StoreNode node;
+        private Map<String, Trace> traces;
+        private Optional<RowFailure> firstRow = Optional.empty();
+    }
 
     Checks(StateReader state) {
         this.state = state;
     }
 
-    void reconcile(List<Store> stores) {
-        Map<StoreId, Optional<RowFailure>> known = firstRows;
-        firstRows = new LinkedHashMap<>();
-        for (Store store : stores) {
-            if (store instanceof Store.Check check) {
-                firstRows.put(check.id(), known.containsKey(check.id()) ? known.get(check.id()) : read(check));
+    void reconcile(Program program) {
+        Map<StoreId, Watched> known = checks;
+        checks = new LinkedHashMap<>();
+        for (StoreNode node : program.stores()) {
+            if (node.store() instanceof Store.Check check) {
+                Watched watched = Objects.requireNonNullElseGet(known.get(check.id()), Watched::new);
+                watched.node = node;
+                checks.put(check.id(), watched);
             }
         }
     }
 
-    void refresh(Store.Check check) {
-        firstRows.put(check.id(), read(check));
-    }
-
-    List<RowFailure> failures() {
-        return firstRows.values().stream().flatMap(Optional::stream).toList();
-    }
-
-    private Optional<RowFailure> read(Store.Check check) {
-        try (RowScan rows = StoreReader.of(check, new BitSet()).scan(state, RowScan.Range.within(Keys.EMPTY))) {
-            if (!rows.next()) {
-                return Optional.empty();
+    @SuppressWarnings("ReferenceEquality") // A space's map never changes, so the same one has the same rows.
+    List<RowFailure> failures(WorkContext work) {
+        var failures = new ArrayList<RowFailure>();
+        for (Watched check : checks.values()) {
+            Map<String, Trace> traces = state.traces(check.node.space());
+            if (traces != check.traces) {
+                check.firstRow = read(check.node, traces, work);
+                check.traces = traces;
             }
-            // Only the entry knows how many columns a check has.
-            byte[] entry = rows.position();
-            return Optional.of(describe(check.id(), RowCodec.readRow(new ByteReader(entry, Keys.lengthOf(entry, 1)))));
+            check.firstRow.ifPresent(failures::add);
         }
+        return failures;
+    }
+
+    /** Its inputs may differ in width, and each width has its own trace. */
+    private static Optional<RowFailure> read(StoreNode check, Map<String, Trace> traces, WorkContext work) {
+        for (Trace trace : new TreeMap<>(traces).values()) {
+            var row = new Object[trace.shape().width()];
+            var columns = new BitSet();
+            columns.set(0, row.length);
+            BatchCursor cursor = trace.scan(PositionRange.ALL, columns, work);
+            for (WeightedBatch rows = cursor.next(); rows != null; rows = cursor.next()) {
+                WeightedBatch shown = rows.whereWeight(weight -> weight > 0);
+                if (shown.size() > 0) {
+                    Arrays.setAll(row, column -> shown.get(column, 0));
+                    return Optional.of(describe(check.store().id(), row));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static RowFailure describe(StoreId check, Object[] row) {

@@ -1,108 +1,100 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.exchange.Inbox;
-import dev.shunt.engine.exchange.Parcel;
-import dev.shunt.engine.exchange.Section;
+import dev.shunt.engine.exchange.ShardOutput;
 import dev.shunt.engine.exchange.Shipment;
-import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.guard.ShardGuard;
-import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.engine.program.Inlet;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
-import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.StoreNode;
-import dev.shunt.engine.row.Change;
-import dev.shunt.engine.store.PartialAggregate;
-import dev.shunt.value.LongValues;
+import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.operator.group.FedValues;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Trace;
+import dev.shunt.work.WorkContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** One shard going through the levels of one epoch. Its methods are called one at a time. */
 public final class ShardEpoch {
+    private static final StoreRows NO_CHANGES = (_, _, _) -> () -> null;
+    private static final List<PositionRange> ALL_ROWS = List.of(PositionRange.ALL);
+
     private final Shard shard;
     private final Program program;
-    private final Outgoing outgoing;
-    private final BuildOrder order;
-    private final BuiltRows builtRows;
+    private final BackfillEpoch backfills;
     private final ShardGuard guard;
+    private final Outgoing outgoing;
     private final Map<Integer, Long> writtenBefore;
 
-    /** Each store's changes, by its index, from when it is applied until its last reader has run. */
-    private final Int2ObjectMap<List<Change>> changes = new Int2ObjectOpenHashMap<>();
+    /** By the store's index. */
+    private final Int2ObjectMap<StoreChanges> changes = new Int2ObjectOpenHashMap<>();
 
-    /** What the stores of the current level were fed, by their index, where a source reads that. */
-    private final Int2ObjectMap<List<PartialAggregate>> applied = new Int2ObjectOpenHashMap<>();
+    /** What the stores of the current level were fed, by their index. */
+    private final Int2ObjectMap<Map<String, Trace>> fed = new Int2ObjectOpenHashMap<>();
 
-    private final BitSet levelsWithChanges = new BitSet();
-    /** The inlets of the backfills that have not started, and so want no changes. */
-    private final BitSet closedInlets = new BitSet();
+    /** Those at which this shard has work even if it is sent nothing. */
+    private final BitSet busyLevels = new BitSet();
 
-    /** The levels of the stores whose backfills have changes to apply. */
-    private final BitSet applyingLevels = new BitSet();
+    /** Null until it is needed. */
+    private RunStore runs;
 
     private long rowsChanged;
 
-    /** How much of the order's {@link BuildOrder#changeRows} is spent. */
-    private long rowsApplied;
-
-    /** The same, by the migrations that have changes to apply. */
-    private final Map<Integer, Long> rowsAppliedByMigration = new HashMap<>();
-
-    ShardEpoch(Shard shard, Program program, BuildStep step, ShardGuard guard, Map<Integer, Long> writtenBefore) {
-        this.guard = guard;
+    ShardEpoch(
+            Shard shard, Program program, BackfillEpoch backfills, ShardGuard guard, Map<Integer, Long> writtenBefore) {
         this.shard = shard;
         this.program = program;
-        this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastPartials);
-        this.order = step.order();
-        this.builtRows = step.builtRows();
+        this.backfills = backfills;
+        this.guard = guard;
         this.writtenBefore = writtenBefore;
-        for (ShardBackfill own : shard.backfills.values()) {
-            if (own.phase() == ShardBackfill.Phase.WAITING) {
-                closedInlets.set(own.backfill().inlet());
-            } else if (own.isApplying()) {
-                applyingLevels.set(own.backfill().target().level());
-                rowsAppliedByMigration.put(migrationOf(own), 0L);
-            }
+        outgoing = new Outgoing(shard.id, shard.router, guard, program.sizes());
+    }
+
+    private RunStore runs() {
+        if (runs == null) {
+            runs = shard.state.runs();
         }
+        return runs;
     }
 
     /** Level 0. */
     public void runTables(List<RowChange> writes) {
-        Map<StoreId, List<RowChange>> byTable = new HashMap<>();
-        writes.forEach(write ->
-                byTable.computeIfAbsent(write.table(), _ -> new ArrayList<>()).add(write));
-        for (StoreNode node : program.levels().getFirst().stores()) {
-            List<RowChange> own = byTable.get(node.store().id());
-            if (own != null && node instanceof StoreNode.Table table) {
-                rowsChanged += own.size();
-                List<Change> made = new ArrayList<>();
-                int written = table.readerLevels().isEmpty()
-                        ? table.operator().overwrite(shard.state, own)
-                        : table.operator().apply(shard.state, own, made, weigher(table));
-                shard.rowsWrittenByTable.merge(table.store().id(), (long) written, Long::sum);
-                publish(table, made);
-            }
+        Map<StoreId, List<RowChange>> byTable = new LinkedHashMap<>();
+        for (RowChange write : writes) {
+            byTable.computeIfAbsent(write.table(), _ -> new ArrayList<>()).add(write);
         }
+        byTable.forEach((id, own) -> {
+            if (program.node(id) instanceof StoreNode.Table table) {
+                WorkContext work = guard.unlimited();
+                rowsChanged += own.size();
+                apply(table, table.operator().additions(own, work), weigher(table), work);
+            }
+        });
         runSources(0);
     }
 
     /** A table cannot be set aside, so a long value that was decoded is charged to the stores that read its column. */
-    private Consumer<Object[]> weigher(StoreNode.Table table) {
+    private Consumer<WeightedBatch> weigher(StoreNode.Table table) {
         var readers = new HashMap<Integer, List<StoreId>>();
-        return row -> {
-            for (int column = 0; column < row.length; column++) {
-                long bytes = LongValues.bytesOf(row[column]);
+        return rows -> {
+            for (int column = 0; column < rows.columns().length; column++) {
+                long bytes = LongBytes.of(rows.columns()[column], rows.size());
                 if (bytes > 0) {
                     guard.keep(readers.computeIfAbsent(column, its -> program.readersOf(table, its)), bytes);
                 }
@@ -110,182 +102,197 @@ public final class ShardEpoch {
         };
     }
 
+    /** Whether {@link #runLevel} has anything to do with an empty inbox. */
+    public boolean isBusyAt(int level) {
+        return busyLevels.get(level);
+    }
+
     /** Any other level, given all that the shards sent to this one for it. */
-    public void runLevel(int level, List<Parcel> parcels) {
-        Inbox inbox = new Inbox(parcels);
-        try {
-            for (StoreNode node : program.levels().get(level).stores()) {
-                if (node instanceof StoreNode.Derived derived) {
-                    guard.run(List.of(derived.store().id()), () -> apply(derived, gather(derived, inbox)));
-                }
-            }
-            runSources(level);
-        } catch (StoreFailure failure) {
-            throw isLastWordOnAPiece(failure)
-                            && builtRows.leaveOnlyWritesFor(failure.stores(), shard.backfills.values())
-                    ? failure.dueToWrites()
-                    : failure;
-        }
-    }
-
-    /** Whether it is an overrun that no smaller piece could avoid. */
-    private boolean isLastWordOnAPiece(StoreFailure failure) {
-        return order.advances()
-                && failure.getCause() == null
-                && (failure.whyIndivisible().isPresent() || order.changeRows() == 1);
-    }
-
-    /** The partial aggregates that a store applies now. */
-    private List<PartialAggregate> gather(StoreNode.Derived store, Inbox inbox) {
-        List<Section> direct = inbox.take(store.index());
-        List<PartialAggregate> kept = outgoing.takeKept(store);
-        ShardBackfill own = shard.backfills.get(store.index());
-        if (direct.isEmpty() && own == null) {
-            return kept;
-        }
-        guard.expectRows(direct.stream().mapToLong(Section::partials).sum());
-        Sums sums = new Sums(
-                store.operator(),
-                kept.size() + direct.stream().mapToInt(Section::partials).sum());
-        sums.startWith(kept);
-        direct.forEach(sums::add);
-        if (own != null && own.phase() != ShardBackfill.Phase.WAITING) {
-            // Only what is taken as changes has readers, which its rows may fan out to.
-            long price = own.backfill().asChanges()
-                    ? own.backfill().fills().map(order::surchargeOf).max().orElse(1)
-                    : 1;
-            long left = order.changeRows() / Math.max(1, rowsAppliedByMigration.size())
-                    - rowsAppliedByMigration.getOrDefault(migrationOf(own), 0L);
-            long budget = order.advances() ? Math.max(1, left / price) : 0;
-            long spent = price
-                    * own.take(
-                            inbox.take(own.backfill().inlet()), budget, builtRows.areAppliedFor(own.backfill()), sums);
-            if (spent > 0) {
-                rowsApplied += spent;
-                rowsAppliedByMigration.merge(migrationOf(own), spent, Long::sum);
+    public void runLevel(int level, Inbox inbox) {
+        for (StoreNode node : program.levels().get(level).stores()) {
+            List<Inbox.Piece> pieces = inbox.take(node);
+            if (!pieces.isEmpty()) {
+                guard.run(List.of(node.store().id()), work -> maintain((StoreNode.Derived) node, pieces, work));
             }
         }
-        return sums.partials();
+        runSources(level);
     }
 
-    private int migrationOf(ShardBackfill own) {
-        return order.scans().migrationOf(own.backfill().id().fill());
-    }
-
-    private void apply(StoreNode.Derived node, List<PartialAggregate> partials) {
-        if (partials.isEmpty()) {
-            return;
+    private void maintain(StoreNode.Derived node, List<Inbox.Piece> pieces, WorkContext work) {
+        Map<String, Trace> additions = addUp(pieces, false, work);
+        if (shard.backfilled.get(node.index())) {
+            backfills
+                    .admit(node, addUp(pieces, true, work), work)
+                    .forEach((part, rows) -> additions.merge(part, rows, (live, owed) -> live.plus(owed, work)));
         }
-        rowsChanged += partials.size();
-        guard.expectEntries(partials.size());
-        if (program.levels().get(node.level()).readsValuesOf(node)) {
-            applied.put(node.index(), partials);
-        }
-        StoreId id = node.store().id();
-        Supplier<List<Change>> write =
-                () -> node.operator().apply(shard.state, partials, extreme -> shard.spaces.overflow(id, extreme));
-        publish(
-                node,
-                node.store() instanceof Store.Index index
-                        ? shard.countingRows(index, partials.size(), write)
-                        : write.get());
-        if (node.store() instanceof Store.Check check) {
-            shard.checks.refresh(check);
+        additions.values().removeIf(trace -> trace.runs().isEmpty());
+        if (!additions.isEmpty()) {
+            long rows = rowsIn(additions);
+            rowsChanged += rows;
+            guard.expectEntries(rows);
+            guard.applying(node.store().id(), additions);
+            fed.put(node.index(), additions);
+            apply(node, additions, _ -> {}, work);
         }
     }
 
-    private void publish(StoreNode store, List<Change> made) {
-        if (!made.isEmpty() && !store.readerLevels().isEmpty()) {
-            changes.put(store.index(), made);
-            levelsWithChanges.or(store.readerLevels());
-        } else {
-            guard.changesPassedOn(store.store().id());
+    /** The pieces of the inputs that are part of a backfill, or of the others, by the name of their part. */
+    private Map<String, Trace> addUp(List<Inbox.Piece> pieces, boolean owed, WorkContext work) {
+        var builders = new HashMap<String, TraceBuilder>();
+        for (Inbox.Piece piece : pieces) {
+            Inlet inlet = piece.inlet();
+            if (inlet.owed() == owed) {
+                WeightedBatch rows = piece.rows().get();
+                long longBytes = LongBytes.of(rows);
+                guard.expectRows(rows.size());
+                guard.keep(longBytes);
+                builders.computeIfAbsent(inlet.part(), _ -> new TraceBuilder(inlet.shape(), this::runs, work))
+                        .add(rows, longBytes);
+            }
+        }
+        var parts = new HashMap<String, Trace>();
+        builders.forEach((part, builder) -> parts.put(part, builder.finish()));
+        return parts;
+    }
+
+    /** A group that is fed has a row in most of its store's parts. */
+    private static long rowsIn(Map<String, Trace> parts) {
+        long rows = 0;
+        for (Trace part : parts.values()) {
+            rows = Math.max(rows, part.storedRows());
+        }
+        return rows;
+    }
+
+    private void apply(StoreNode node, Map<String, Trace> additions, Consumer<WeightedBatch> weigh, WorkContext work) {
+        Map<String, Trace> before = shard.state.traces(node.space());
+        boolean isRead = !node.readers().levels().isEmpty();
+        StoreOperator.Update update = isRead
+                ? node.operator().apply(before, additions, node.readers().columns(), runs(), work)
+                : node.operator().attach(before, additions, runs(), work);
+        var made = new StoreChanges(
+                node.store(),
+                before,
+                this::runs,
+                guard.unlimited(),
+                guard.buffers().newReservation());
+        for (WeightedBatch rows = update.next(); rows != null; rows = update.next()) {
+            guard.betweenBatches();
+            if (isRead && rows.size() > 0) {
+                weigh.accept(rows);
+                made.add(rows);
+            }
+        }
+        shard.state.put(node.space(), update.after());
+        shard.countWritten(node.store().id().number(), rowsIn(additions));
+        if (made.size() > 0) {
+            changes.put(node.index(), made);
+            busyLevels.or(node.readers().levels());
         }
     }
 
     private void runSources(int level) {
         for (SourceNode source : program.levels().get(level).sources()) {
-            if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
-                List<SourceNode.InputNode> inputs = closedInlets.isEmpty()
-                        ? source.inputs()
-                        : source.inputs().stream()
-                                .filter(input -> !closedInlets.get(input.inlet()))
-                                .toList();
+            if (hasChanges(source.origin())) {
+                var inputs = new ArrayList<SourceNode.InputNode>();
+                var targets = new ArrayList<StoreId>();
+                for (SourceNode.InputNode input : source.inputs()) {
+                    if (!input.owed() || backfills.wantsChanges(input.target())) {
+                        inputs.add(input);
+                        targets.add(input.target().store().id());
+                    }
+                }
                 if (!inputs.isEmpty()) {
-                    guard.run(
-                            inputs.stream()
-                                    .map(input -> input.target().store().id())
-                                    .toList(),
-                            () -> passOn(source.input(), inputs));
+                    guard.run(targets, work -> passOn(source.origin(), inputs, work));
                 }
             }
         }
-        applied.clear();
+        fed.clear();
         for (int store : changes.keySet().toIntArray()) {
-            StoreNode node = program.stores().get(store);
-            if (node.readerLevels().length() <= level + 1) {
-                changes.remove(store);
-                guard.changesPassedOn(node.store().id());
+            if (program.stores().get(store).readers().levels().length() <= level + 1) {
+                changes.remove(store).close();
             }
         }
     }
 
-    private void passOn(Input source, List<SourceNode.InputNode> inputs) {
-        Consumer<List<Change>> give = all -> give(inputs, all);
-        switch (source) {
-            case Input.Unit _ -> {}
-            case Input.Stored stored -> give.accept(changesOf(stored.store()));
-            case Input.Values values -> give.accept(changesOf(values));
-            case Input.Joined joined -> {
-                List<Change> left = changesOf(joined.left());
-                List<Change> right = changesOf(joined.right());
-                if (!(left.isEmpty() && right.isEmpty())) {
-                    guard.expectEntries(left.size() + right.size());
-                    Batcher batcher = new Batcher(
-                            program.sizes().batchRows(), give.andThen(batch -> rowsChanged += batch.size()));
-                    joined.join().derive(shard.state, left, right, batcher);
-                    batcher.flush();
-                }
+    private boolean hasChanges(SourceNode.Origin origin) {
+        return switch (origin) {
+            case SourceNode.Origin.Stored(StoreNode store) -> changes.containsKey(store.index());
+            case SourceNode.Origin.Values(StoreNode store, FedValues _) -> fed.containsKey(store.index());
+            case SourceNode.Origin.Joined join ->
+                join.columns().keySet().stream()
+                        .anyMatch(id -> changes.containsKey(program.node(id).index()));
+        };
+    }
+
+    private void passOn(SourceNode.Origin origin, List<SourceNode.InputNode> inputs, WorkContext work) {
+        switch (origin) {
+            case SourceNode.Origin.Stored(StoreNode node) -> {
+                StoreChanges rows = changes.get(node.index());
+                List<Integer> key = node.store().keyColumns();
+                guard.inBatches(
+                        rows.size(),
+                        () -> rows.read(ALL_ROWS, node.readers().columns(), work),
+                        new SourcePass(inputs, key, guard, outgoing::add)::give,
+                        new SourcePass(inputs, key, guard, (_, _) -> {})::give);
+            }
+            case SourceNode.Origin.Values(StoreNode node, FedValues values) -> {
+                var columns = new BitSet();
+                inputs.forEach(input -> columns.or(input.flow().columns()));
+                giveAll(values.rows(fed.get(node.index())).read(ALL_ROWS, columns, work), inputs, work);
+            }
+            case SourceNode.Origin.Joined join -> {
+                var transitions = new HashMap<StoreId, SourceOperator.Transition>();
+                join.columns().keySet().forEach(id -> transitions.put(id, transitionOf(program.node(id))));
+                rowsChanged += giveAll(join.operator().changes(transitions::get, work), inputs, work);
             }
         }
     }
 
-    /** A batch at a time, as the values that the inputs share are kept until the last has had its turn. */
-    private void give(List<SourceNode.InputNode> inputs, List<Change> all) {
-        guard.inBatches(all, batch -> {
-            for (SourceNode.InputNode input : inputs) {
-                guard.run(List.of(input.target().store().id()), () -> {
-                    guard.expectRows(batch.size());
-                    outgoing.add(input, batch);
-                });
+    private SourceOperator.Transition transitionOf(StoreNode node) {
+        StoreRows after = node.operator().rows(shard.state.traces(node.space()));
+        StoreChanges made = changes.get(node.index());
+        if (made == null) {
+            return new SourceOperator.Transition(after, NO_CHANGES, after);
+        }
+        guard.expectEntries(made.size());
+        return new SourceOperator.Transition(node.operator().rows(made.before()), made, after);
+    }
+
+    /** Returns how many rows there were. */
+    private long giveAll(BatchCursor cursor, List<SourceNode.InputNode> inputs, WorkContext work) {
+        var pass = new SourcePass(inputs, List.of(), guard, outgoing::add);
+        long given = 0;
+        for (WeightedBatch rows = cursor.next(); rows != null; rows = cursor.next()) {
+            guard.betweenBatches();
+            if (rows.size() > 0) {
+                pass.give(rows);
+                given += rows.size();
             }
-            batch.forEach(Change::forgetSharedValues);
-        });
+        }
+        return given;
     }
 
-    private List<Change> changesOf(Input.Values input) {
-        return input.values().changes(applied.getOrDefault(input.store(), List.of()));
-    }
-
-    private List<Change> changesOf(int store) {
-        return changes.getOrDefault(store, List.of());
+    /** Whether {@link #ship} has rows to add up and route. */
+    public boolean hasRowsFor(int level) {
+        return outgoing.levels().get(level);
     }
 
     /** What this shard sends for a level, once all the levels above it have run or been found idle. */
-    public Shipment ship(int level) {
-        BitSet busy = new BitSet();
+    public ShardOutput ship(int level) {
+        var busy = (BitSet) busyLevels.clone();
         busy.or(outgoing.levels());
-        busy.or(levelsWithChanges);
-        if (order.advances()) {
-            busy.or(applyingLevels);
-        }
         int busyLevel = busy.nextSetBit(level);
-        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel);
+        return outgoing.ship(level, busyLevel < 0 ? Shipment.IDLE : busyLevel);
     }
 
-    public ShardReport report() {
+    public ShardReport end() {
+        if (runs != null) {
+            runs.close();
+        }
+        backfills.rowsAttached().forEach(shard::countWritten);
         Map<Integer, Long> written = shard.migrationWrites();
         written.replaceAll((store, total) -> total - writtenBefore.get(store));
-        return new ShardReport(shard.checks.failures(), written, rowsChanged, rowsApplied);
+        return new ShardReport(shard.checks.failures(guard.unlimited()), written, rowsChanged, 0);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.batch.Sizes;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
@@ -23,12 +24,14 @@ import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.Type;
+import dev.shunt.work.WorkContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -168,9 +171,11 @@ class NodeLimitTest {
         int rows = 20_000;
         var nanos = new AtomicLong();
         ShardGuard shard = new EpochGuard(
-                        WorkLimit.of(rows, 0, 1_000_000), NodeLimit.of(1 << 30, ThreadMeter.of(nanos::get, () -> 0)))
+                        WorkLimit.of(rows, 0, 1_000_000),
+                        NodeLimit.of(1 << 30, ThreadMeter.of(nanos::get, () -> 0)),
+                        WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD))
                 .forShard(new ShardId(0));
-        Runnable view = () -> {
+        Consumer<WorkContext> view = _ -> {
             shard.expectRows(rows);
             nanos.addAndGet(rows * 40_000L);
             // The meter is read only once the wall clock has moved on.

@@ -4,14 +4,22 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.work.WorkContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** One cheap view and some costly ones read a table. None passes its own allowance of time. */
@@ -69,30 +77,41 @@ class PassForecastTest {
 
     private void pass(int costlyViews, IntUnaryOperator microsOfRow) {
         ShardGuard shard = new EpochGuard(
-                        WorkLimit.of(ROWS, 0, 1_000_000), NodeLimit.of(1 << 30, ThreadMeter.of(() -> nanos, () -> 0)))
+                        WorkLimit.of(ROWS, 0, 1_000_000),
+                        NodeLimit.of(1 << 30, ThreadMeter.of(() -> nanos, () -> 0)),
+                        WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD))
                 .forShard(new ShardId(0));
         List<StoreId> views =
                 IntStream.rangeClosed(0, costlyViews).mapToObj(StoreId::new).toList();
+        Consumer<WeightedBatch> compute = batch -> {
+            for (StoreId view : views) {
+                shard.run(List.of(view), _ -> {
+                    shard.expectRows(batch.size());
+                    if (!view.equals(CHEAP)) {
+                        nanos += 1_000
+                                * numbersIn(batch)
+                                        .mapToLong(microsOfRow::applyAsInt)
+                                        .sum();
+                    }
+                    if (!view.equals(endsBetweenSamples)) {
+                        awaitSample();
+                    }
+                });
+            }
+        };
+        Consumer<WeightedBatch> keep = batch -> numbersIn(batch).forEach(row -> given.merge(row, 1, Integer::sum));
+        Vector numbers =
+                new Vector.Longs(LongForm.INTEGER, LongStream.range(0, ROWS).toArray(), null);
+        var rows = new WeightedBatch(
+                new Vector[] {numbers}, LongStream.generate(() -> 1).limit(ROWS).toArray(), ROWS);
         shard.run(
                 views,
-                () -> shard.inBatches(IntStream.range(0, ROWS).boxed().toList(), batch -> {
-                    for (StoreId view : views) {
-                        shard.run(List.of(view), () -> {
-                            shard.expectRows(batch.size());
-                            if (view.equals(CHEAP)) {
-                                batch.forEach(row -> given.merge(row, 1, Integer::sum));
-                            } else {
-                                nanos += 1_000
-                                        * batch.stream()
-                                                .mapToLong(microsOfRow::applyAsInt)
-                                                .sum();
-                            }
-                            if (!view.equals(endsBetweenSamples)) {
-                                awaitSample();
-                            }
-                        });
-                    }
-                }));
+                _ -> shard.inBatches(
+                        ROWS, () -> BatchCursor.of(rows, Vector.MOST_ROWS), compute.andThen(keep), compute));
+    }
+
+    private static IntStream numbersIn(WeightedBatch batch) {
+        return IntStream.range(0, batch.size()).map(row -> Math.toIntExact((Long) batch.get(0, row)));
     }
 
     /** The meter is read only once the wall clock has moved on. */

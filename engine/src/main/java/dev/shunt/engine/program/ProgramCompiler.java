@@ -1,0 +1,216 @@
+package dev.shunt.engine.program;
+
+import dev.shunt.batch.Sizes;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.operator.Operators;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.operator.group.FedValues;
+import dev.shunt.operator.table.TableOperator;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Compiles one dataflow after another, and keeps the operators and flows that an edit leaves alone. */
+public final class ProgramCompiler {
+    private final int shardCount;
+    private final Sizes sizes;
+
+    private Map<StoreId, CompiledStore> knownStores = Map.of();
+    private Map<Source, CompiledSource> knownSources = Map.of();
+
+    /** It equals only itself, so whoever finds the same one again knows that the store has not changed. */
+    private static final class CompiledStore {
+        private final Store planned;
+        private final Store bound;
+        private final StoreOperator operator;
+
+        CompiledStore(Store planned, int shardCount) {
+            this.planned = planned;
+            bound = BoundHomes.of(planned, shardCount);
+            operator = Operators.of(bound);
+        }
+    }
+
+    /** The input of a store that has this place among its inputs. */
+    private record Reader(CompiledStore target, int place) {
+        StoreInput input() {
+            return ((Store.Derived) target.bound).inputs().get(place);
+        }
+    }
+
+    /** {@code join} is null unless the source is one. */
+    private record CompiledSource(
+            List<CompiledStore> stores,
+            List<Reader> readers,
+            List<CompiledFlow> flows,
+            SourceNode.Origin.Joined join) {}
+
+    private record InletName(int store, String part, boolean owed) {}
+
+    public ProgramCompiler(int shardCount, Sizes sizes) {
+        this.shardCount = shardCount;
+        this.sizes = sizes;
+    }
+
+    public Program compile(Dataflow dataflow) {
+        var compilation = new Compilation();
+        dataflow.stores().forEach(compilation::addStore);
+        List<StoreNode> nodes = List.copyOf(compilation.nodes.values());
+        List<Backfill> backfills = Backfill.allOf(nodes);
+        backfills.forEach(
+                backfill -> compilation.backfills.put(backfill.target().index(), backfill));
+        compilation.readers.forEach(compilation::addSource);
+        knownStores = compilation.stores;
+        knownSources = compilation.sources;
+
+        return new Program(
+                nodes,
+                compilation.nodes,
+                compilation.levels,
+                List.copyOf(compilation.inlets.values()),
+                backfills,
+                shardCount,
+                sizes);
+    }
+
+    private final class Compilation {
+        private final Map<StoreId, CompiledStore> stores = new HashMap<>();
+        private final Map<Source, CompiledSource> sources = new HashMap<>();
+        private final Map<StoreId, StoreNode> nodes = new LinkedHashMap<>();
+        private final Map<Source, List<Reader>> readers = new LinkedHashMap<>();
+        private final Map<Integer, Backfill> backfills = new HashMap<>();
+        private final Map<InletName, Inlet> inlets = new LinkedHashMap<>();
+        private final List<Program.Level> levels = new ArrayList<>(List.of(emptyLevel()));
+
+        private static Program.Level emptyLevel() {
+            return new Program.Level(new ArrayList<>(), new ArrayList<>());
+        }
+
+        void addStore(Store planned) {
+            CompiledStore known = knownStores.get(planned.id());
+            CompiledStore store =
+                    known != null && known.planned.equals(planned) ? known : new CompiledStore(planned, shardCount);
+            if (stores.put(planned.id(), store) != null) {
+                throw new IllegalArgumentException("The dataflow names " + planned.id() + " twice");
+            }
+            var noneYet = new StoreNode.Readers(new BitSet(), new BitSet());
+            StoreNode node = switch (store.bound) {
+                case Store.Table table ->
+                    new StoreNode.Table(table, nodes.size(), noneYet, (TableOperator) store.operator);
+                case Store.Derived derived -> {
+                    int level = 1;
+                    for (int place = 0; place < derived.inputs().size(); place++) {
+                        Source source = derived.inputs().get(place).flow().source();
+                        readers.computeIfAbsent(source, _ -> new ArrayList<>()).add(new Reader(store, place));
+                        level = Math.max(level, levelOf(source) + 1);
+                    }
+                    yield new StoreNode.Derived(derived, nodes.size(), level, noneYet, store.operator);
+                }
+            };
+            nodes.put(planned.id(), node);
+            if (node.level() == levels.size()) {
+                levels.add(emptyLevel());
+            }
+            levels.get(node.level()).stores().add(node);
+        }
+
+        private int levelOf(Source source) {
+            return source.stores().mapToInt(id -> node(id).level()).max().orElse(0);
+        }
+
+        private StoreNode node(StoreId id) {
+            StoreNode node = nodes.get(id);
+            if (node == null) {
+                throw new IllegalArgumentException("The dataflow reads " + id + " before it names it");
+            }
+            return node;
+        }
+
+        void addSource(Source source, List<Reader> its) {
+            if (source instanceof Source.Unit) {
+                // It never changes.
+                return;
+            }
+            List<CompiledStore> read = source.stores().map(stores::get).toList();
+            CompiledSource compiled = knownSources.get(source);
+            if (compiled == null || !compiled.stores.equals(read) || !compiled.readers.equals(its)) {
+                compiled = compileSource(source, read, its);
+            }
+            sources.put(source, compiled);
+            var inputs = new ArrayList<SourceNode.InputNode>();
+            for (int place = 0; place < its.size(); place++) {
+                inputs.add(connect(its.get(place), compiled.flows.get(place)));
+            }
+            levels.get(levelOf(source)).sources().add(new SourceNode(subscribe(source, compiled), inputs));
+        }
+
+        private CompiledSource compileSource(Source source, List<CompiledStore> read, List<Reader> its) {
+            var expressions = new VectorCompiler();
+            List<CompiledFlow> flows = its.stream()
+                    .map(reader -> new CompiledFlow(reader.input(), reader.target.operator, expressions))
+                    .toList();
+            boolean isJoin = !(source instanceof Source.Stored || source instanceof Source.FedValues);
+            return new CompiledSource(read, its, flows, isJoin ? compileJoin(source) : null);
+        }
+
+        private SourceNode.Origin.Joined compileJoin(Source source) {
+            Map<StoreId, BitSet> columns = new LinkedHashMap<>();
+            source.stores().forEach(id -> columns.put(id, new BitSet()));
+            List<Source.Side> sides = source instanceof Source.Joined join
+                    ? List.of(join.left(), join.right())
+                    : ((Source.LookedUp) source).sides();
+            for (Source.Side side : sides) {
+                BitSet its = columns.get(side.store());
+                its.or(Expressions.columns(side.filter()));
+                side.columns().forEach(column -> its.or(Expressions.columns(column)));
+            }
+            return new SourceNode.Origin.Joined(columns, Operators.of(source, id -> node(id).store()));
+        }
+
+        private static BitSet columnsOf(List<CompiledFlow> flows) {
+            var columns = new BitSet();
+            flows.forEach(flow -> columns.or(flow.columns()));
+            return columns;
+        }
+
+        private SourceNode.InputNode connect(Reader reader, CompiledFlow flow) {
+            var target = (StoreNode.Derived) nodes.get(reader.target.bound.id());
+            Backfill backfill = backfills.get(target.index());
+            boolean owed = backfill != null && backfill.owes(reader.input());
+            List<Inlet> its = flow.parts().stream()
+                    .map(part -> inlets.computeIfAbsent(
+                            new InletName(target.index(), part.name(), owed),
+                            name -> new Inlet(inlets.size(), target, name.part, part.rows(), owed)))
+                    .toList();
+            return new SourceNode.InputNode(target, owed, flow, its);
+        }
+
+        /** Tells a source's stores what it wants of their changes. */
+        private SourceNode.Origin subscribe(Source source, CompiledSource compiled) {
+            if (source instanceof Source.FedValues(StoreId id, int accumulator)) {
+                return new SourceNode.Origin.Values(
+                        node(id), new FedValues((Store.Groups) node(id).store(), accumulator));
+            }
+            BiConsumer<StoreId, BitSet> read = (id, columns) -> {
+                node(id).readers().levels().set(levelOf(source));
+                node(id).readers().columns().or(columns);
+            };
+            if (source instanceof Source.Stored(StoreId id)) {
+                read.accept(id, columnsOf(compiled.flows));
+                return new SourceNode.Origin.Stored(node(id));
+            }
+            compiled.join.columns().forEach(read);
+            return compiled.join;
+        }
+    }
+}
