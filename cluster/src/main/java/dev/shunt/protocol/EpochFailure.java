@@ -14,10 +14,9 @@ public sealed interface EpochFailure {
      * The stores passed the epoch's limit of work.
      *
      * @param whyIndivisible present if they would pass it however short the epoch is. It completes the word "because"
-     * @param dueToWrites for an epoch with a piece of a migration, whether all that was too much came from writes, buffered or not
+     * @param inBackfill whether it was their backfill that failed, and not the epoch's writes
      */
-    record Overrun(List<StoreId> stores, Optional<String> whyIndivisible, boolean dueToWrites)
-            implements EpochFailure {}
+    record Overrun(List<StoreId> stores, Optional<String> whyIndivisible, boolean inBackfill) implements EpochFailure {}
 
     /** {@code exception} is for people. */
     record Thrown(List<StoreId> stores, SetAside.Cause cause, String exception) implements EpochFailure {}

@@ -29,9 +29,9 @@ final class EpochFailures {
     static CompletableFuture<ToWorker.EpochReport> report(EpochId epoch, Throwable failure) {
         return switch (Futures.cause(failure)) {
             case StoreFailure overrun
-            when overrun.isDueToWrites() || overrun.getCause() == null ->
+            when overrun.getCause() == null ->
                 CompletableFuture.completedFuture(ToWorker.EpochReport.of(
-                        new EpochFailure.Overrun(overrun.stores(), overrun.whyIndivisible(), overrun.isDueToWrites())));
+                        new EpochFailure.Overrun(overrun.stores(), overrun.whyIndivisible(), overrun.isInBackfill())));
 
             case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
             case SqlException _,

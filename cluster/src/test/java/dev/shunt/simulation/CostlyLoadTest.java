@@ -16,7 +16,6 @@ import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.KeyBounds;
@@ -764,10 +763,8 @@ class CostlyLoadTest {
     private void overwhelm(StoreId store) {
         world.watch(new Observer() {
             @Override
-            public void writing(int space) {
-                if (space == store.number()) {
-                    EpochGuard.countEntries(1L << 40, 0);
-                }
+            public boolean overwhelms(StoreId applying) {
+                return applying.equals(store);
             }
         });
     }

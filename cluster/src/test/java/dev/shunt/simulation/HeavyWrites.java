@@ -2,7 +2,7 @@ package dev.shunt.simulation;
 
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Step;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
@@ -12,7 +12,7 @@ import java.util.List;
 /** Now and then makes the next write to some live store too much for an epoch, until the cluster has reacted. */
 final class HeavyWrites implements Observer {
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
-    private static final long FAR_TOO_MANY_ENTRIES = 1L << 40;
+
     private static final int NONE = -1;
 
     private final SimulatedCluster cluster;
@@ -47,10 +47,8 @@ final class HeavyWrites implements Observer {
     }
 
     @Override
-    public void writing(int space) {
-        if (space == overwhelmedSpace) {
-            EpochGuard.countEntries(FAR_TOO_MANY_ENTRIES, 0);
-        }
+    public boolean overwhelms(StoreId applying) {
+        return applying.number() == overwhelmedSpace;
     }
 
     @Override

@@ -330,10 +330,8 @@ class OverrunTest {
     private void overwhelm(IntPredicate spaces) {
         world.watch(new Observer() {
             @Override
-            public void writing(int space) {
-                if (running != null && spaces.test(space)) {
-                    EpochGuard.countEntries(1L << 40, 0);
-                }
+            public boolean overwhelms(StoreId applying) {
+                return running != null && spaces.test(applying.number());
             }
         });
     }

@@ -8,7 +8,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
@@ -211,10 +210,8 @@ class RestartsTest implements Observer {
     }
 
     @Override
-    public void writing(int space) {
-        if (overwhelmed.test(new StoreId(space))) {
-            EpochGuard.countEntries(1L << 40, 0);
-        }
+    public boolean overwhelms(StoreId applying) {
+        return overwhelmed.test(applying);
     }
 
     @Override

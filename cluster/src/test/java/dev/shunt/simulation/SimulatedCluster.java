@@ -201,7 +201,7 @@ final class SimulatedCluster implements Observer {
                 process.newPool(setup.slowestTask()),
                 background,
                 new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10, MemorySpillFile::new)
-                        .within(NodeLimit.NONE.leaving(trailOf(node))));
+                        .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)));
         new Worker(
                         process.incarnation(),
                         threads,

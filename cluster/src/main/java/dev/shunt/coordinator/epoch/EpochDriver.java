@@ -191,9 +191,7 @@ final class EpochDriver {
 
     private Optional<BuildOrder> nextPiece() {
         return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
-                ? fills.orElseThrow()
-                        .nextEpoch(waiting())
-                        .map(order -> order.ofAtMost(failures.pieces().mostRows()))
+                ? fills.orElseThrow().nextEpoch(waiting())
                 : Optional.empty();
     }
 
@@ -214,8 +212,7 @@ final class EpochDriver {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
                 enter(work);
-                long most = wantsToFill() ? failures.pieces().mostRowsBesideWrites() : 0;
-                run(work, most > 0 ? fills.orElseThrow().besideWrites().ofAtMost(most) : BuildOrder.NONE, false);
+                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
             });
         }
     }
@@ -246,7 +243,7 @@ final class EpochDriver {
         fills.ifPresent(driver -> driver.epochStarted(piece));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
-        failures.epochStarted(point, work.writes(), piece.changeRows());
+        failures.epochStarted(point, work.writes());
         if (!piece.agreed().computed().isEmpty()) {
             failures.attaching(work.writes().end());
         }

@@ -7,7 +7,6 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.program.BackfillId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -29,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ import org.slf4j.event.Level;
 
 /**
  * Sees to it that an epoch which failed is not simply run again, to fail in the same way. It tries in turn: shorter
- * epochs or smaller pieces, building in bulk what was to be patched, restarting or rolling back the migration whose stores are to blame,
+ * epochs, building in bulk what was to be patched, restarting or rolling back the migration whose stores are to blame,
  * and setting the live ones aside.
  *
  * <p>A node that runs out of memory says afterwards which stores it was computing. Where other faults strike may be chance, so that counts
@@ -64,9 +65,8 @@ final class EpochFailureHandler {
 
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
-    /** {@code pieceRows} is how many rows each shard could apply for migrations. A slice has part of a transaction that is too large for one epoch. */
-    private record Epoch(
-            CommitPoint from, CommitPoint to, List<Portion> writes, long rowsWritten, long pieceRows, boolean isSlice) {
+    /** A slice has part of a transaction that is too large for one epoch. */
+    private record Epoch(CommitPoint from, CommitPoint to, List<Portion> writes, long rowsWritten, boolean isSlice) {
         long transactions() {
             return to.position() - from.position();
         }
@@ -76,9 +76,11 @@ final class EpochFailureHandler {
     private final FullDisks fullDisks;
     private final DeferredWrites deferred;
     private final Deaths deaths = new Deaths();
-    private final PieceLimit pieces = new PieceLimit();
-    private final DoubtfulOverruns doubtful = new DoubtfulOverruns();
     private final Splits splits = new Splits();
+
+    /** Why each of some migrations waits for a plan without patches. */
+    private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
+
     private Optional<Epoch> running = Optional.empty();
     private boolean withinTransaction;
     private Optional<String> unexplainedError = Optional.empty();
@@ -97,18 +99,17 @@ final class EpochFailureHandler {
         this.fullDisks = fullDisks;
     }
 
-    PieceLimit pieces() {
-        return pieces;
+    SortedMap<Long, String> awaitingPlan() {
+        return new TreeMap<>(awaitingPlan);
     }
 
-    void epochStarted(CommitPoint from, Stretch writes, long pieceRows) {
+    void stopAwaitingPlan(long migration) {
+        awaitingPlan.remove(migration);
+    }
+
+    void epochStarted(CommitPoint from, Stretch writes) {
         running = Optional.of(new Epoch(
-                from,
-                writes.end(),
-                writes.portions(),
-                writes.rows(),
-                pieceRows,
-                withinTransaction || !writes.endsTransaction()));
+                from, writes.end(), writes.portions(), writes.rows(), withinTransaction || !writes.endsTransaction()));
         withinTransaction = !writes.endsTransaction();
     }
 
@@ -130,9 +131,9 @@ final class EpochFailureHandler {
         return splits.latestEndAfter(point, term.ledger().committed());
     }
 
-    /** Migrations wait while the writes of a failed epoch are run again, so that another failure can only be the writes'. */
+    /** Backfills wait while one of them lacks a plan, and while the writes of a failed epoch are run again, which may end the generation. */
     boolean allowsPiecesAt(CommitPoint point) {
-        return pieces.allowsPieces() && !splits.contain(point) && !fullDisks.pausesBuilds();
+        return awaitingPlan.isEmpty() && !splits.contain(point) && !fullDisks.pausesBuilds();
     }
 
     /** An internal error that stops every view, as it is not that of any store. */
@@ -174,9 +175,9 @@ final class EpochFailureHandler {
 
     private CompletableFuture<?> overran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
         failedEpochs = 0;
-        List<StoreId> built = stores.stream().filter(this::isBuilt).toList();
-        if (!built.isEmpty() && (epoch.pieceRows > 0 || epoch.rowsWritten == 0)) {
-            return migrationOverran(built, failure, epoch);
+        if (failure.inBackfill()) {
+            return cannotGoOn(
+                    stores, SetAside.Cause.TOO_LARGE, failure.whyIndivisible().orElse("one row " + TOO_MUCH));
         }
         if (epoch.rowsWritten > 0 && failure.whyIndivisible().isEmpty() && split(epoch)) {
             return CompletableFuture.completedFuture(null);
@@ -193,56 +194,13 @@ final class EpochFailureHandler {
         return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
     }
 
-    /** If writes beside the piece were the cause, their replay shows it, as that has no piece. */
-    private CompletableFuture<?> migrationOverran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
-        Optional<String> whyIndivisible = failure.whyIndivisible();
-        List<RunningMigration> migrations = buildingOn(stores);
-        List<Long> ids =
-                migrations.stream().map(current -> current.migration().id()).toList();
-
-        boolean triedSmaller = epoch.pieceRows <= 1
-                || (canGoOnInBulk(migrations) && ids.stream().allMatch(pieces::hasOverrun));
-        if (whyIndivisible.isEmpty() && epoch.rowsWritten > 0) {
-            pieces.shrinkBesideWrites(ids, epoch.pieceRows);
-            splits.add(epoch.from, epoch.to);
-            return CompletableFuture.completedFuture(null);
-        }
-        if (whyIndivisible.isEmpty() && !triedSmaller) {
-            pieces.shrink(ids, epoch.pieceRows);
-            LOG.warn(
-                    "a piece of the migrations {} passed the limit of an epoch; the next have at most {} rows",
-                    ids,
-                    pieces.mostRows());
-            return CompletableFuture.completedFuture(null);
-        }
-        boolean canBeginAgain = migrations.stream().allMatch(RunningMigration::canBeRequeued);
-        if (failure.dueToWrites() && (canBeginAgain || !canGoOnInBulk(migrations))) {
-            // It may have waited in a buffer, so its size is not known.
-            return blameWrites(stores, "a write during its backfill " + TOO_MUCH, epoch.from, List.of());
-        }
-        boolean inDoubt = (whyIndivisible.isEmpty() && epoch.pieceRows > 1)
-                || BackfillId.mixWithWritesIn(stores, term.state().journal().dataflow());
-        return cannotGoOn(
-                stores,
-                SetAside.Cause.TOO_LARGE,
-                whyIndivisible.orElse("one row " + TOO_MUCH),
-                inDoubt && canBeginAgain && doubtful.allowRestartOf(ids)
-                        ? Optional.of("a row, which may be of a write during its backfill, " + TOO_MUCH)
-                        : Optional.empty());
-    }
-
-    /** For stores that their migrations cannot build as they were planned, or not from this snapshot. */
-    private CompletableFuture<?> cannotGoOn(
-            List<StoreId> stores, SetAside.Cause cause, String reason, Optional<String> reasonToBeginAgain) {
+    /** For stores that their migrations cannot build as they were planned. */
+    private CompletableFuture<?> cannotGoOn(List<StoreId> stores, SetAside.Cause cause, String reason) {
         List<RunningMigration> migrations = buildingOn(stores);
         if (canGoOnInBulk(migrations)) {
-            migrations.forEach(current -> pieces.awaitPlan(
-                    current.migration().id(),
-                    new AwaitedPlan(couldNotBuild(stores, current.plan(), reason), reasonToBeginAgain)));
+            migrations.forEach(current ->
+                    awaitingPlan.put(current.migration().id(), couldNotBuild(stores, current.plan(), reason)));
             return CompletableFuture.completedFuture(null);
-        }
-        if (reasonToBeginAgain.isPresent()) {
-            return blame(stores, SetAside.Cause.HEAVY_WRITE, reasonToBeginAgain.get());
         }
         List<StoreId> failed = awaitingRebuild(migrations, stores);
         CompletableFuture<?> rolledBack = blame(stores, cause, reason);
@@ -307,7 +265,7 @@ final class EpochFailureHandler {
             term.afterwards(
                     built.isEmpty()
                             ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason)
-                            : cannotGoOn(built, SetAside.Cause.KILLED_NODES, reason, Optional.empty()),
+                            : cannotGoOn(built, SetAside.Cause.KILLED_NODES, reason),
                     () -> {});
         }
     }
@@ -315,9 +273,7 @@ final class EpochFailureHandler {
     /** Call it with every review. */
     void watchForStall(Map<NodeId, ToWorker.Report> reports) {
         Journal journal = term.state().journal();
-        pieces.forget(migration -> journal.running(migration).isEmpty());
-        doubtful.forget(migration -> journal.running(migration).isEmpty()
-                && journal.queue().find(migration).isEmpty());
+        awaitingPlan.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         for (RunningMigration waiting : journal.running()) {
             if (!endingStall && waiting.phase() != Phase.HELD && isStalled(waiting)) {
                 endStall(waiting, suspects(waiting, reports));

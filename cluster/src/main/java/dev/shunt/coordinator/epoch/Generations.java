@@ -108,13 +108,13 @@ public final class Generations {
     }
 
     /** The migrations whose patches are too much for an epoch. */
-    public SortedMap<Long, AwaitedPlan> awaitingPlan() {
-        return failures.pieces().awaitingPlan();
+    public SortedMap<Long, String> awaitingPlan() {
+        return failures.awaitingPlan();
     }
 
     /** It has another plan, begins again, or has been rolled back. */
     public void stopAwaitingPlan(long migration) {
-        failures.pieces().forget(other -> other == migration);
+        failures.stopAwaitingPlan(migration);
     }
 
     public void review(boolean urgent) {

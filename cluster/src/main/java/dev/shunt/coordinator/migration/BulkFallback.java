@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.coordinator.epoch.AwaitedPlan;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
@@ -13,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a migration another plan when one row of its patch is too much for an epoch. What was to be patched is then built in
- * the background, which spills to disk. The migration keeps its number, so whoever waits for it goes on waiting.
+ * Gives a migration another plan when its patch cannot be computed, as it needs the old definitions too. What was to be
+ * patched is then built anew. The migration keeps its number, so whoever waits for it goes on waiting.
  */
 public final class BulkFallback {
     private static final Logger LOG = LoggerFactory.getLogger(BulkFallback.class);
@@ -33,14 +32,14 @@ public final class BulkFallback {
     }
 
     public void review() {
-        SortedMap<Long, AwaitedPlan> waiting = generations.awaitingPlan();
+        SortedMap<Long, String> waiting = generations.awaitingPlan();
         if (busy || waiting.isEmpty() || !generations.isServing()) {
             return;
         }
         busy = true;
         long migration = waiting.firstKey();
-        AwaitedPlan awaited = waiting.get(migration);
-        LOG.warn("migration {} is planned again without patches, as {}", migration, awaited.reason());
+        String reason = waiting.get(migration);
+        LOG.warn("migration {} is planned again without patches, as {}", migration, reason);
         term.afterwards(
                 starter.untilDecided(() -> attempt(migration))
                         .exceptionally(failure -> {
@@ -50,8 +49,10 @@ public final class BulkFallback {
                         .thenComposeAsync(
                                 replanned -> replanned
                                         ? CompletableFuture.completedFuture(null)
-                                        : term.append(awaited.otherwise(
-                                                migration, term.loop().wallMillis())),
+                                        : term.append(new Step.RollBack(
+                                                migration,
+                                                reason + "; --full-refresh may build it",
+                                                term.loop().wallMillis())),
                                 term.loop()),
                 () -> {
                     busy = false;

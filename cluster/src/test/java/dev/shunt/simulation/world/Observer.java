@@ -1,6 +1,7 @@
 package dev.shunt.simulation.world;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Verdict;
@@ -27,6 +28,11 @@ public interface Observer {
 
     /** {@code term} is the one in which the entry was appended. */
     record Commit(long term, Entry entry, Verdict verdict, ClusterState before, ClusterState after, CommitPoint end) {}
+
+    /** Whether the rows that an epoch is about to apply to a store are too much for it. */
+    default boolean overwhelms(StoreId store) {
+        return false;
+    }
 
     /** A shard is about to write to a space. What this throws, the write does. */
     default void writing(int space) {}

@@ -1,5 +1,6 @@
 package dev.shunt.simulation.world;
 
+import dev.shunt.dataflow.StoreId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,6 +118,15 @@ public final class World {
 
     public void tell(Consumer<Observer> news) {
         List.copyOf(observers).forEach(news);
+    }
+
+    /** Asks every observer. */
+    public boolean overwhelms(StoreId store) {
+        boolean any = false;
+        for (Observer observer : List.copyOf(observers)) {
+            any |= observer.overwhelms(store);
+        }
+        return any;
     }
 
     /** Counts something that happened, to show how often the runs get there. */

@@ -1,13 +1,11 @@
 package dev.shunt.engine.guard;
 
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.trace.Trace;
-import java.util.Map;
 
 /** Lets a test overwhelm a store without the millions of rows that it would really take. */
 public interface ExtraWork {
-    ExtraWork NONE = (_, _) -> false;
+    ExtraWork NONE = _ -> false;
 
-    /** Whether applying these additions, by the name of their part, counts as more than any {@link WorkLimit} but none allows. */
-    boolean overwhelms(StoreId store, Map<String, Trace> additions);
+    /** Whether the rows that a shard is about to apply to the store count as more than a {@link WorkLimit} allows. */
+    boolean overwhelms(StoreId store);
 }

@@ -4,7 +4,6 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.storage.StorageException;
-import dev.shunt.trace.Trace;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
@@ -223,9 +222,9 @@ public final class ShardGuard implements WorkMonitor {
         countSteps(rows * WorkLimit.STEPS_PER_ENTRY + longBytes / LONG_BYTES_PER_STEP);
     }
 
-    /** The running store is about to apply these additions. */
-    public void applying(StoreId store, Map<String, Trace> additions) {
-        if (epoch.node.extraWork().overwhelms(store, additions)) {
+    /** The running store is about to apply some rows. */
+    public void applying(StoreId store) {
+        if (epoch.node.extraWork().overwhelms(store)) {
             countSteps(OVERWHELMING_STEPS);
         }
     }

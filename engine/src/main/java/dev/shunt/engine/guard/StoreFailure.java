@@ -10,7 +10,7 @@ public final class StoreFailure extends RuntimeException {
 
     private final transient List<StoreId> stores;
     private final String indivisible;
-    private final boolean dueToWrites;
+    private final boolean inBackfill;
 
     /** Fewer rows at a time might pass. */
     public StoreFailure(List<StoreId> stores) {
@@ -22,11 +22,11 @@ public final class StoreFailure extends RuntimeException {
     }
 
     private StoreFailure(
-            List<StoreId> stores, String message, Throwable cause, String indivisible, boolean dueToWrites) {
+            List<StoreId> stores, String message, Throwable cause, String indivisible, boolean inBackfill) {
         super(message, cause, false, false);
         this.stores = stores;
         this.indivisible = indivisible;
-        this.dueToWrites = dueToWrites;
+        this.inBackfill = inBackfill;
     }
 
     /** For work that passes the limit however it is divided. {@code why} completes the word "because". */
@@ -34,13 +34,13 @@ public final class StoreFailure extends RuntimeException {
         return new StoreFailure(stores, why, null, why, false);
     }
 
-    /** The same, in an epoch with a piece of a migration, none of whose built rows was a part of it. */
-    public StoreFailure dueToWrites() {
+    /** The same, for one that an epoch only reports: it came from a backfill's work in the background. */
+    public StoreFailure inBackfill() {
         return new StoreFailure(stores, getMessage(), getCause(), indivisible, true);
     }
 
-    public boolean isDueToWrites() {
-        return dueToWrites;
+    public boolean isInBackfill() {
+        return inBackfill;
     }
 
     public List<StoreId> stores() {

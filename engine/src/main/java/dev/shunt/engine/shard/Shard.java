@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.exchange.Router;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.ShardGuard;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
@@ -71,8 +72,11 @@ public final class Shard {
     public ShardEpoch begin(BuildStep step, EpochGuard epoch) {
         Map<Integer, Long> writtenBefore = migrationWrites();
         ShardGuard guard = epoch.forShard(id);
-        BackfillEpoch filling = backfills.begin(step, guard.unlimited());
-        return new ShardEpoch(this, program, filling, guard, writtenBefore);
+        try {
+            return new ShardEpoch(this, program, backfills.begin(step, guard.unlimited()), guard, writtenBefore);
+        } catch (StoreFailure failure) {
+            throw failure.inBackfill();
+        }
     }
 
     void countWritten(int store, long rows) {

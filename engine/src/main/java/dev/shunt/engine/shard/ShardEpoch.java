@@ -130,7 +130,7 @@ public final class ShardEpoch {
             long rows = rowsIn(additions);
             rowsChanged += rows;
             guard.expectEntries(rows);
-            guard.applying(node.store().id(), additions);
+            guard.applying(node.store().id());
             fed.put(node.index(), additions);
             apply(node, additions, _ -> {}, work);
         }
