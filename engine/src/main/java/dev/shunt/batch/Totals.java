@@ -70,6 +70,17 @@ public final class Totals {
         return new Vector.Coded(sums, Vectors.ascending(count));
     }
 
+    /** Row by row. */
+    public static Vector add(Vector left, Vector right, int size) {
+        Vector both = concatenate(new Vector[] {left, right}, new int[] {size, size});
+        var targets = new int[2 * size];
+        for (int row = 0; row < size; row++) {
+            targets[row] = row;
+            targets[size + row] = row;
+        }
+        return sum(both, Arrays.copyOf(Vectors.ascending(2 * size), 2 * size), targets, size);
+    }
+
     /** Sets the flag of each row whose amount is not zero. */
     public static void flagNonZero(Vector amounts, boolean[] flags) {
         for (int row = 0; row < flags.length; row++) {

@@ -3,6 +3,9 @@ package dev.shunt.operator;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.group.GroupOperator;
+import dev.shunt.operator.index.IndexOperator;
+import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
 
 /** The operator of each kind of store and source. None holds state, so all of a node's shards can share one. */
@@ -10,21 +13,25 @@ public final class Operators {
     private Operators() {}
 
     public static StoreOperator of(Store store) {
-        switch (store) {
-            case Store.Table _, Store.Index _, Store.Check _, Store.Groups _ ->
-                throw new UnsupportedOperationException();
+        return switch (store) {
+            case Store.Table table -> new TableOperator(table);
+            case Store.Index index -> new IndexOperator(index);
+            case Store.Check check -> new IndexOperator(check);
+            case Store.Groups groups -> new GroupOperator(groups);
 
             case Store.Ranking _ -> throw new UnsupportedOperationException();
-        }
+        };
     }
 
     /** @param stores the shapes of the stores that it reads */
     public static SourceOperator of(Source source, Function<StoreId, Store> stores) {
-        switch (source) {
-            case Source.Unit _, Source.Stored _, Source.FedValues _ -> throw new UnsupportedOperationException();
+        return switch (source) {
+            case Source.Unit _ -> new UnitSource();
+            case Source.Stored(StoreId store) -> new StoredSource(store);
+            case Source.FedValues _ -> throw new IllegalArgumentException("Fed values are read from traces: " + source);
 
             case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
             case Source.Joined _ -> throw new UnsupportedOperationException();
-        }
+        };
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.operator;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
@@ -8,6 +9,7 @@ import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps one store. A shard's state of the store is some traces, by name: one for each {@linkplain PartShape part} that has been
@@ -44,5 +46,26 @@ public interface StoreOperator {
     interface Update extends BatchCursor {
         /** The new state, once the cursor has ended. */
         Map<String, Trace> after();
+
+        static Update of(Map<String, Trace> after, BatchCursor changes) {
+            return new Update() {
+                @Override
+                public Map<String, Trace> after() {
+                    return after;
+                }
+
+                @Override
+                public WeightedBatch next() {
+                    return changes.next();
+                }
+            };
+        }
+    }
+
+    /** Each part with its additions attached. */
+    static Map<String, Trace> sum(Map<String, Trace> before, Map<String, Trace> additions, WorkContext work) {
+        var after = new TreeMap<>(before);
+        additions.forEach((part, rows) -> after.merge(part, rows, (older, newer) -> older.plus(newer, work)));
+        return after;
     }
 }

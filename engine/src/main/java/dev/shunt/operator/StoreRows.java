@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
@@ -11,6 +12,34 @@ import java.util.List;
 
 /** One shard's rows of a store or a source at one moment, or the changes of those. They never change, and any threads may read them. */
 public interface StoreRows {
+    /** An empty store. */
+    StoreRows NONE = new StoreRows() {
+        @Override
+        public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+            return () -> null;
+        }
+
+        @Override
+        public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+            return new KeyedCursor() {
+                @Override
+                public WeightedBatch next() {
+                    return null;
+                }
+
+                @Override
+                public int[] keyIndexes() {
+                    return new int[0];
+                }
+
+                @Override
+                public int finishedKeys() {
+                    return keys.size();
+                }
+            };
+        }
+    };
+
     /**
      * The rows in the order of their keys.
      *

@@ -118,6 +118,11 @@ public record Trace(BatchShape shape, List<Run> runs) {
                 work);
     }
 
+    /** All rows in order, and the tombstones among them. It is for writes that have yet to be laid over older rows. */
+    public BatchCursor withTombstones(BitSet columns, WorkContext work) {
+        return sum(runs, List.of(PositionRange.ALL), columns, work);
+    }
+
     /** The rows in its runs, some of which may cancel. */
     public long storedRows() {
         return runs.stream().mapToLong(Run::rows).sum();

@@ -16,6 +16,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.FlowOperator;
+import dev.shunt.operator.Operators;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.SourceOperator.Transition;
 import dev.shunt.operator.StoreOperator;
@@ -62,7 +63,7 @@ final class BatchGraph {
     }
 
     private static StoreOperator operatorOf(Store.Derived store) {
-        return new RecomputingStore(store);
+        return store instanceof Store.Ranking ? new RecomputingStore(store) : Operators.of(store);
     }
 
     private SourceOperator operatorOf(Source.Joined join) {

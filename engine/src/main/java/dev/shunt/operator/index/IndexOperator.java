@@ -1,0 +1,116 @@
+package dev.shunt.operator.index;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.KeyedCursor;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.expression.Expression;
+import dev.shunt.operator.BatchInput;
+import dev.shunt.operator.PartShape;
+import dev.shunt.operator.Projected;
+import dev.shunt.operator.RowInput;
+import dev.shunt.operator.Sequence;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Trace;
+import dev.shunt.work.WorkContext;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Keeps an index or a check: the rows as they are fed. An index has one part, and a check one for each width of its inputs. */
+public final class IndexOperator implements StoreOperator {
+    private final Store.Derived store;
+
+    /** Whether an input retracts what another gives. Otherwise no weight can fall below zero, and a write needs no read. */
+    private final boolean mayOweRows;
+
+    public IndexOperator(Store.Derived store) {
+        this.store = store;
+        mayOweRows =
+                store.inputs().stream().anyMatch(input -> !input.flow().copies().equals(Expression.ONE));
+    }
+
+    @Override
+    public List<BatchInput> inputs(StoreInput input) {
+        int keyWidth = store.keyColumns().size();
+        int width = input.flow().columns().size();
+        var rows = new BatchShape(
+                RowOrder.byKey(keyWidth).thenByRow(width),
+                width,
+                store.partitionWidth(),
+                new Combine.AddWeights(),
+                keyWidth);
+        return List.of(new RowInput(input, new PartShape(rows, List.of()), List.of()));
+    }
+
+    @Override
+    public Update apply(
+            Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
+        var wanted = (BitSet) columns.clone();
+        wanted.set(0, store.keyColumns().size());
+        BatchCursor changes = Sequence.of(additions.keySet(), part -> {
+            Trace added = additions.get(part);
+            if (!mayOweRows) {
+                return added.scan(PositionRange.ALL, wanted, work);
+            }
+            Trace old = before.getOrDefault(part, Trace.empty(added.shape()));
+            return added.read(List.of(PositionRange.ALL), wanted, work)
+                    .flatMap(rows -> BatchCursor.of(shownChanges(old, rows, work), rows.size()));
+        });
+        return Update.of(StoreOperator.sum(before, additions, work), changes);
+    }
+
+    /** A row that goes from the weight -2 to 1 appears once. */
+    private static WeightedBatch shownChanges(Trace old, WeightedBatch added, WorkContext work) {
+        RowOrder order = old.shape().order();
+        var weights = new long[added.size()];
+        KeyedCursor found = old.lookup(Keys.ofSorted(order, order.parts().size(), added), new BitSet(), work);
+        for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
+            for (int row = 0; row < rows.size(); row++) {
+                weights[found.keyIndexes()[row]] = rows.weights()[row];
+            }
+        }
+        for (int row = 0; row < weights.length; row++) {
+            weights[row] = Math.max(Math.addExact(weights[row], added.weights()[row]), 0) - Math.max(weights[row], 0);
+        }
+        return new WeightedBatch(added.columns(), weights, weights.length).whereWeight(weight -> weight != 0);
+    }
+
+    @Override
+    public Update attach(Map<String, Trace> before, Map<String, Trace> additions, RunStore runs, WorkContext work) {
+        return Update.of(StoreOperator.sum(before, additions, work), () -> null);
+    }
+
+    /** A check's rows are in order only within each width. */
+    @Override
+    public StoreRows rows(Map<String, Trace> state) {
+        return switch (state.size()) {
+            case 0 -> StoreRows.NONE;
+            case 1 -> new Shown(state.values().iterator().next());
+            default ->
+                (ranges, columns, work) ->
+                        Sequence.of(new TreeMap<>(state).values(), part -> new Shown(part).read(ranges, columns, work));
+        };
+    }
+
+    private record Shown(Trace part) implements StoreRows {
+        @Override
+        public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+            return Projected.of(part.read(ranges, columns, work), rows -> rows);
+        }
+
+        @Override
+        public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+            return Projected.ofKeyed(part.lookup(keys, columns, work), rows -> rows);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Indexes and checks, on batches. */
+package dev.shunt.operator.index;

@@ -1,0 +1,65 @@
+package dev.shunt.operator.table;
+
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns writes as the log has them into the columns that {@link TableRows} reads. */
+final class WrittenRows {
+    private WrittenRows() {}
+
+    /** A deletion has the weight -1, and only its key. */
+    static WeightedBatch decode(List<RowChange> writes, Store.Table table) {
+        int slots = table.missingValues().size();
+        for (RowChange write : writes) {
+            slots = write.deletes() ? slots : Math.max(slots, new ByteReader(write.row()).readVarInt());
+        }
+        var values = new VectorBuilder[slots];
+        Arrays.setAll(values, _ -> new VectorBuilder(writes.size()));
+        var widths = new long[writes.size()];
+        var weights = new long[writes.size()];
+        for (int row = 0; row < weights.length; row++) {
+            RowChange write = writes.get(row);
+            weights[row] = write.deletes() ? -1 : 1;
+            widths[row] =
+                    write.deletes() ? addKey(write.key(), table.keyColumns(), values) : addRow(write.row(), values);
+        }
+        var columns = new Vector[TableRows.columnOf(slots)];
+        columns[TableRows.WIDTH] = new Vector.Longs(LongForm.INTEGER, widths, null);
+        for (int slot = 0; slot < slots; slot++) {
+            columns[TableRows.columnOf(slot)] = values[slot].build();
+        }
+        return new WeightedBatch(columns, weights, weights.length);
+    }
+
+    private static int addRow(byte[] row, VectorBuilder[] values) {
+        var in = new ByteReader(row);
+        int width = in.readVarInt();
+        for (int slot = 0; slot < width; slot++) {
+            values[slot].read(in);
+        }
+        for (int slot = width; slot < values.length; slot++) {
+            values[slot].add(null);
+        }
+        return width;
+    }
+
+    private static int addKey(byte[] key, List<Integer> keySlots, VectorBuilder[] values) {
+        var in = new ByteReader(key);
+        var row = new Object[values.length];
+        for (int slot : keySlots) {
+            row[slot] = KeyCodec.read(in);
+        }
+        for (int slot = 0; slot < row.length; slot++) {
+            values[slot].add(row[slot]);
+        }
+        return row.length;
+    }
+}

@@ -1,0 +1,2 @@
+/** A base table, on batches. */
+package dev.shunt.operator.table;
