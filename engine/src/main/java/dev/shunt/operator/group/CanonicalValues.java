@@ -21,6 +21,9 @@ final class CanonicalValues {
         if (values instanceof Vector.Longs longs) {
             return longs.form().scale() == 0 ? longs : trimmed(longs, size);
         }
+        if (values instanceof Vector.Decimals decimals) {
+            return trimmed(decimals.values(), size);
+        }
         int first = 0;
         while (first < size && values.isNull(first)) {
             first++;
@@ -47,7 +50,16 @@ final class CanonicalValues {
     }
 
     private static Vector trimmed(Vector.Longs numbers, int size) {
-        return each(numbers, size, KeyCodec::canonical);
+        var scales = new byte[size];
+        long[] digits = numbers.values();
+        for (int row = 0; row < size; row++) {
+            int scale = numbers.form().scale();
+            for (long rest = digits[row]; scale > 0 && rest % 10 == 0; rest /= 10) {
+                scale--;
+            }
+            scales[row] = (byte) scale;
+        }
+        return new Vector.Decimals(numbers, scales);
     }
 
     private static Vector each(Vector values, int size, UnaryOperator<Object> conversion) {
