@@ -72,13 +72,15 @@ public final class Totals {
 
     /** Row by row. */
     public static Vector add(Vector left, Vector right, int size) {
-        Vector both = concatenate(new Vector[] {left, right}, new int[] {size, size});
+        VectorBuilder both = VectorBuilder.ofAmounts(2 * size);
+        both.add(left, null, 0, size);
+        both.add(right, null, 0, size);
         var targets = new int[2 * size];
         for (int row = 0; row < size; row++) {
             targets[row] = row;
             targets[size + row] = row;
         }
-        return sum(both, Arrays.copyOf(Vectors.ascending(2 * size), 2 * size), targets, size);
+        return sum(both.build(), Arrays.copyOf(Vectors.ascending(2 * size), 2 * size), targets, size);
     }
 
     /** Sets the flag of each row whose amount is not zero. */
