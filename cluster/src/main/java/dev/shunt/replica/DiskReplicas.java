@@ -1,5 +1,6 @@
 package dev.shunt.replica;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.loop.Urgency;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.FileServer;
@@ -9,15 +10,13 @@ import dev.shunt.replica.local.Resources;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
-import dev.shunt.storage.disk.RocksEnvironment;
-import dev.shunt.storage.memory.ShardMemory;
+import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,11 +42,15 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
+    private static final double UNSAVED_SHARE = 0.6;
 
     private final Path folder;
     /** Its tasks mostly wait. There is at most one for each replica, transfer and chunk in flight. */
     private final ExecutorService executor = Executors.newCachedThreadPool(Urgency.BULK.daemons("replica-"));
 
+    private final ExecutorService smallMerges;
+    private final ExecutorService largeMerges;
+    private final long heapBudgetBytes;
     private final Resources resources;
     private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
     private final FileServer server;
@@ -59,27 +62,28 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     /**
      * Opens and verifies whatever the folder holds before it returns.
      *
-     * @param heapBudgetBytes for the changes and caches of all led shards
-     * @param nativeBudgetBytes for RocksDB
-     * @param threads how many cores may be busy with writing and compacting files
+     * @param heapBudgetBytes for the runs that all led shards and their snapshots have on the heap
+     * @param threads how many cores may be busy with writing and merging files
      */
-    public DiskReplicas(Path folder, Transport transport, long heapBudgetBytes, long nativeBudgetBytes, int threads) {
+    public DiskReplicas(Path folder, Transport transport, long heapBudgetBytes, Sizes sizes, int threads) {
         this.folder = folder.toAbsolutePath().normalize();
+        this.heapBudgetBytes = heapBudgetBytes;
+        smallMerges = Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BULK.daemons("merge-small-"));
+        largeMerges =
+                Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BACKGROUND.daemons("merge-large-"));
         try {
-            Scratch scratch = new Scratch(this.folder.resolve("scratch"));
-            // A loaded library needs its file no more.
-            try (Scratch.Place library = scratch.newPlace()) {
-                var rocks = new RocksEnvironment(Files.createDirectory(library.path()), nativeBudgetBytes, threads);
-                resources = new Resources(rocks, new ShardMemory(heapBudgetBytes), scratch, executor);
-            }
+            resources = new Resources(
+                    new StateResources(sizes, smallMerges, largeMerges, this::diskBytesForMerges),
+                    new Scratch(this.folder.resolve("scratch")),
+                    executor);
             recover();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
         }
         server = new FileServer(transport, executor);
-        saves = new Saves(transport, resources, server, this::replica, Math.max(1, threads));
+        saves = new Saves(transport, resources, server, this::replica, threads, this::freeDiskBytes);
         repairs = new Repairs(transport, resources, server, new CopyLimits(server, this::freeDiskBytes), this::replica);
-        salvage = new Salvage(transport, resources, server, shard -> Optional.ofNullable(replicas.get(shard)));
+        salvage = new Salvage(transport, server, shard -> Optional.ofNullable(replicas.get(shard)));
     }
 
     private void recover() throws IOException {
@@ -114,7 +118,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     Scrubber scrubber(BooleanSupplier replicated) {
-        return new Scrubber(resources.rocks(), replicas.values(), replicated);
+        return new Scrubber(replicas.values(), replicated);
     }
 
     /** Blocks. */
@@ -151,7 +155,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded) {
-        return replica(shard).lead(recorded);
+        return saves.lead(shard, recorded);
     }
 
     @Override
@@ -161,13 +165,13 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public void keepInstalledFiles(Set<ShardId> shards) {
-        replicas.forEach((shard, replica) -> replica.keepInstalledFiles(shards.contains(shard)));
+    public void markLagging(Set<ShardId> shards) {
+        replicas.forEach((shard, replica) -> replica.markLagging(shards.contains(shard)));
     }
 
     @Override
     public CompletableFuture<Void> repair(ShardId shard, NodeId from) {
-        return repairs.repair(shard, from, saves.downloadsUnderWay(shard));
+        return repairs.repair(shard, from);
     }
 
     @Override
@@ -193,8 +197,17 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public Pressure pressure() {
-        ShardMemory memory = resources.memory();
-        return new Pressure(memory.unsaved().share(), memory.pinned().share(), freeDiskBytes());
+        StateResources states = resources.states();
+        return new Pressure(
+                states.unsavedBytes().get() / (UNSAVED_SHARE * heapBudgetBytes),
+                states.pinnedBytes().get() / ((1 - UNSAVED_SHARE) * heapBudgetBytes),
+                freeDiskBytes());
+    }
+
+    /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */
+    private long diskBytesForMerges() {
+        long free = freeDiskBytes();
+        return Math.max(free - Pressure.LEAST_FREE_DISK_BYTES, free / 4);
     }
 
     private long freeDiskBytes() {
@@ -224,9 +237,10 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         try {
             allOf(replicas.values().stream().map(Replica::close).toList()).join();
         } finally {
-            executor.shutdownNow();
-            executor.close();
-            resources.rocks().close();
+            for (ExecutorService threads : List.of(smallMerges, largeMerges, executor)) {
+                threads.shutdownNow();
+                threads.close();
+            }
         }
     }
 }

@@ -1,41 +1,36 @@
 package dev.shunt.replica;
 
-import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
-import dev.shunt.replica.files.Scratch;
-import dev.shunt.replica.local.Holdings;
 import dev.shunt.replica.local.Replica;
 import dev.shunt.replica.local.Resources;
-import dev.shunt.replica.local.StagedFile;
+import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
-import dev.shunt.storage.disk.ShardDatabase;
+import dev.shunt.storage.checkpoint.Manifest;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Both sides of a repair: the source offers hard links to what the target lacks, and the target downloads and verifies them. */
+/** Both sides of a repair: the source offers the files of its checkpoints, and the target downloads those that it lacks. */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
     private static final Endpoint<Request, Offered> EXPORT =
             new Endpoint<>("replica.export", Request.class, Offered.class);
     static final Endpoint<Offer, Void> WITHDRAW = new Endpoint<>("replica.withdraw", Offer.class, Void.class);
-    private static final Endpoint<ShardId, Void> VERIFY = new Endpoint<>("replica.verify", ShardId.class, Void.class);
     private static final long EXPORT_PATIENCE_SECONDS = 60;
     private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(500);
     private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(5);
@@ -60,72 +55,71 @@ final class Repairs {
         this.limits = limits;
         this.replicas = replicas;
         downloader = new Downloader(transport, () -> gentle);
-        transport.serve(EXPORT, (from, request) -> resources.submit(() -> export(request)));
-        transport.serve(VERIFY, (from, shard) -> replicas.apply(shard).verify());
         transport.serve(
-                WITHDRAW,
-                (from, offer) -> CompletableFuture.runAsync(() -> server.withdraw(offer.id()), resources.executor()));
+                EXPORT, (_, request) -> replicas.apply(request.shard()).inspect((files, _) -> export(files, request)));
+        transport.serve(WITHDRAW, (_, offer) -> {
+            server.withdraw(offer.id());
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     void spareTheNetwork(boolean spare) {
         gentle = spare;
     }
 
-    /** It does not ask for the files that are {@code arriving} already. */
-    CompletableFuture<Void> repair(ShardId shard, NodeId source, List<StagedFile> arriving) {
-        Replica.Repair repair = replicas.apply(shard).beginRepair();
+    CompletableFuture<Void> repair(ShardId shard, NodeId source) {
+        Replica replica = replicas.apply(shard);
+        Replica.Repair repair = replica.beginRepair();
         return resources.submit(() -> {
-            try (repair;
-                    Scratch.Place copy = resources.scratch().newPlace()) {
+            try (repair) {
+                repair.findAllDamage();
                 var request = new Request(
-                        shard, replicas.apply(shard).holdings().get().with(arriving));
-                Replica.Export export = download(request, source, copy.path());
-                dropDamagedFiles(shard, source, copy.path());
-                return repair.finish(copy, export.whole() ? verify(shard, source, copy.path()) : export)
-                        .get();
+                        shard, replica.files().map(ReplicaFiles::soundFiles).orElse(List.of()));
+                Offered offered =
+                        transport.call(source, EXPORT, request).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
+                Offer offer = offered.offer()
+                        .orElseThrow(
+                                () -> new CopyPostponedException(source + " is sending other copies", WAIT_FOR_A_TURN));
+                try {
+                    if (offered.whole()) {
+                        beginWholeCopy(shard, source, offer);
+                    }
+                    repair.copy(
+                            offered.manifests(), offered.installed(), file -> downloader.source(source, offer, file));
+                } finally {
+                    limits.endReceiving(offer);
+                    var _ = transport.send(source, WITHDRAW, offer);
+                }
+                return null;
             }
         });
     }
 
-    private Offered export(Request request) throws IOException, InterruptedException, ExecutionException {
-        Scratch.Place links = resources.scratch().newPlace();
-        try {
-            Replica.Export export = replicas.apply(request.shard())
-                    .export(links.path(), request.holdings())
-                    .get();
-            Offer offer = server.offer(links);
-            if (export.whole() && !limits.startSending(offer)) {
-                server.withdraw(offer.id());
-                return new Offered(Optional.empty(), export);
-            }
-            return new Offered(Optional.of(offer), export);
-        } catch (IOException | ExecutionException e) {
-            links.close();
-            throw e;
+    private Offered export(ReplicaFiles files, Request request) {
+        List<Manifest> held = files.manifests().stream()
+                .filter(manifest -> files.holds(manifest.id()))
+                .toList();
+        if (held.isEmpty()) {
+            throw new StorageException("The replica of " + request.shard() + " is damaged");
         }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // An offer that is not withdrawn expires.
-    private Replica.Export download(Request request, NodeId source, Path folder)
-            throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        Offered offered = transport.call(source, EXPORT, request).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
-        Offer offer = offered.offer()
-                .orElseThrow(() -> new CopyPostponedException(source + " is sending other copies", WAIT_FOR_A_TURN));
-        try {
-            if (offered.export().whole()) {
-                beginWholeCopy(request.shard(), source, offer);
-            }
-            downloader.download(source, offer, folder);
-        } finally {
-            limits.endReceiving(offer);
-            transport.send(source, WITHDRAW, offer);
+        Offer all = server.offer(files, Manifest.filesOf(held));
+        var lacking = new ArrayList<>(all.files());
+        lacking.removeAll(Set.copyOf(request.present()));
+        var offer = new Offer(all.id(), lacking);
+        boolean whole = 2 * offer.bytes() > all.bytes();
+        boolean admitted = !whole || limits.startSending(offer);
+        if (!admitted) {
+            server.withdraw(offer.id());
         }
-        Disk.flush(folder);
-        return offered.export();
+        return new Offered(
+                admitted ? Optional.of(offer) : Optional.empty(),
+                held,
+                files.installed().orElse(Manifest.ORIGIN).id(),
+                whole);
     }
 
     private void beginWholeCopy(ShardId shard, NodeId source, Offer offer) throws CopyPostponedException {
-        if (!limits.startReceiving(offer, replicas.apply(shard).hasDatabase())) {
+        if (!limits.startReceiving(offer, replicas.apply(shard).hasData())) {
             String reason =
                     "%s needs %d MiB, for which this disk has no room now".formatted(shard, offer.bytes() >> 20);
             LOG.warn("A copy of {}. It waits for other copies to end, or for room to be made.", reason);
@@ -134,33 +128,11 @@ final class Repairs {
         LOG.info("copying {} from {}", shard, source);
     }
 
-    /** The chunks' checksums vouch only for the way here; the source's own disk may have rotted unnoticed. */
-    @SuppressWarnings("FutureReturnValueIgnored") // If the source does not hear of it, the next repair tells it again.
-    private void dropDamagedFiles(ShardId shard, NodeId source, Path copy) throws IOException {
-        for (Path path : Disk.list(copy)) {
-            Optional<StagedFile> staged = StagedFile.named(path);
-            if (staged.isPresent() && !staged.get().isIntactIn(copy)) {
-                Files.delete(path);
-                transport.send(source, VERIFY, shard);
-            }
-        }
-    }
+    record Request(ShardId shard, List<RunFile> present) {}
 
-    @SuppressWarnings("FutureReturnValueIgnored") // As above.
-    private Replica.Export verify(ShardId shard, NodeId source, Path copy) {
-        try (ShardDatabase database = ShardDatabase.open(resources.rocks(), copy, damage -> {})) {
-            database.verify();
-            return new Replica.Export(database.checkpoint(), true);
-        } catch (StorageException e) {
-            if (e.isDamage()) {
-                transport.send(source, VERIFY, shard);
-            }
-            throw e;
-        }
-    }
-
-    record Request(ShardId shard, Holdings holdings) {}
-
-    /** There is no offer while the source is sending all the whole copies that it may. */
-    record Offered(Optional<Offer> offer, Replica.Export export) {}
+    /**
+     * @param offer lists what the target lacks; there is none while the source is sending all the whole copies that it may
+     * @param whole whether the target lacks most of the replica
+     */
+    record Offered(Optional<Offer> offer, List<Manifest> manifests, CheckpointId installed, boolean whole) {}
 }

@@ -1,187 +1,150 @@
 package dev.shunt.replica;
 
-import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
-import dev.shunt.replica.files.Scratch;
-import dev.shunt.replica.local.Holdings;
 import dev.shunt.replica.local.Replica;
-import dev.shunt.replica.local.Resources;
-import dev.shunt.replica.local.StagedFile;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
-import dev.shunt.storage.disk.DamagedDatabase;
-import dev.shunt.storage.disk.ShardDatabase;
+import dev.shunt.storage.checkpoint.Manifest;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.files.CheckedFiles;
+import dev.shunt.trace.files.NewFile;
+import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkFailure;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a sound replica out of several damaged ones, for when there is none to copy.
- *
- * <p>They may have stopped at different checkpoints, so the ranges that are taken from them may be of different ages. But a
- * checkpoint's file holds whole values and deletions. Once all the files since the oldest are ingested, every key that has
- * changed since has its last value, and every other was the same in all.
+ * Makes a sound replica out of several damaged ones, for when there is none to copy. A file has the same bytes on every replica, and
+ * ends in a checksum of each page. So each page is taken from any copy in which it is sound, whichever checkpoint that replica is at.
  */
 final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
-
-    private static final Endpoint<ShardId, Offer> REMAINS =
-            new Endpoint<>("replica.remains", ShardId.class, Offer.class);
-
+    private static final Endpoint<ShardId, Remains> REMAINS =
+            new Endpoint<>("replica.remains", ShardId.class, Remains.class);
     private static final long OFFER_PATIENCE_SECONDS = 10;
+    private static final int PIECE_BYTES = 128 * NewFile.PAGE_BYTES;
 
     private final Transport transport;
-    private final Resources resources;
-    private final FileServer server;
     private final Downloader downloader;
 
+    /** @param held the checkpoints among the manifests that it has whole */
+    record Remains(Offer offer, List<Manifest> manifests, List<CheckpointId> held) {}
+
     /** {@code replicas} is empty for a shard that this node has none of. */
-    Salvage(
-            Transport transport,
-            Resources resources,
-            FileServer server,
-            Function<ShardId, Optional<Replica>> replicas) {
+    Salvage(Transport transport, FileServer server, Function<ShardId, Optional<Replica>> replicas) {
         this.transport = transport;
-        this.resources = resources;
-        this.server = server;
         downloader = new Downloader(transport);
         transport.serve(
                 REMAINS,
-                (_, shard) -> resources.submit(() -> offer(replicas.apply(shard).orElseThrow())));
+                (_, shard) -> replicas.apply(shard)
+                        .orElseThrow()
+                        .inspect((files, manifests) -> new Remains(
+                                server.offer(files, Manifest.filesOf(manifests)),
+                                manifests,
+                                manifests.stream()
+                                        .map(Manifest::id)
+                                        .filter(files::holds)
+                                        .toList())));
     }
 
-    /** Blocks. If it throws, the replica is as it was. */
+    /** Blocks. If it throws, the replica has lost nothing. */
     void run(ShardId shard, Replica replica, List<NodeId> nodes)
             throws IOException, InterruptedException, ExecutionException {
         CheckpointId recorded = replica.newestRecorded();
-        Map<NodeId, Offer> offers = offersOf(shard, nodes);
-        try (Replica.Repair repair = replica.beginRepair();
-                Scratch.Place remains = resources.scratch().newPlace();
-                Scratch.Place whole = resources.scratch().newPlace()) {
-            if (offers.size() < 2) {
+        Map<NodeId, Remains> remains = remainsOf(shard, nodes);
+        try (Replica.Repair repair = replica.beginRepair()) {
+            if (remains.size() < 2 || remains.values().stream().anyMatch(each -> each.held.contains(recorded))) {
                 return;
             }
-            Files.createDirectory(remains.path());
-            var folders = new ArrayList<Path>();
-            for (NodeId node : offers.keySet()) {
-                Path folder = remains.path().resolve(Integer.toString(node.number()));
-                try {
-                    downloader.download(node, offers.get(node), folder);
-                    folders.add(folder);
-                } catch (IOException e) {
-                    LOG.warn("Cannot read the damaged replica of {} on {}: {}", shard, node, e.toString());
-                }
-            }
-            putTogether(folders, recorded, remains.path(), whole.path());
-            repair.finish(whole, new Replica.Export(recorded, true)).get();
-            LOG.warn("The replica of {} has been put together from {} damaged ones", shard, folders.size());
+            Manifest manifest = remains.values().stream()
+                    .flatMap(each -> each.manifests.stream())
+                    .filter(each -> each.id().equals(recorded))
+                    .findFirst()
+                    .orElseThrow(() -> new StorageException("No replica has the manifest of " + recorded));
+            repair.findAllDamage();
+            repair.copy(List.of(manifest), recorded, file -> pieces -> putTogether(file, remains, pieces));
+            LOG.warn("The replica of {} has been put together from {} damaged ones", shard, remains.size());
         } finally {
-            offers.forEach((node, offer) -> {
-                var _ = transport.send(node, Repairs.WITHDRAW, offer);
+            remains.forEach((node, each) -> {
+                var _ = transport.send(node, Repairs.WITHDRAW, each.offer);
             });
         }
     }
 
-    private Offer offer(Replica replica) throws IOException, InterruptedException, ExecutionException {
-        Scratch.Place links = resources.scratch().newPlace();
-        try {
-            replica.exportDamaged(links.path()).get();
-            return server.offerDamaged(links);
-        } catch (IOException | ExecutionException e) {
-            links.close();
-            throw e;
-        }
-    }
-
-    private Map<NodeId, Offer> offersOf(ShardId shard, List<NodeId> nodes) {
-        var answers = new HashMap<NodeId, CompletableFuture<Optional<Offer>>>();
+    private Map<NodeId, Remains> remainsOf(ShardId shard, List<NodeId> nodes) {
+        var answers = new TreeMap<NodeId, CompletableFuture<Optional<Remains>>>();
         nodes.forEach(node -> answers.put(
                 node,
                 transport
                         .call(node, REMAINS, shard)
                         .orTimeout(OFFER_PATIENCE_SECONDS, TimeUnit.SECONDS)
-                        .handle((offer, _) -> Optional.ofNullable(offer))));
-        var offers = new HashMap<NodeId, Offer>();
-        answers.forEach((node, answer) -> answer.join().ifPresent(offer -> offers.put(node, offer)));
-        return offers;
+                        .handle((answer, _) -> Optional.ofNullable(answer))));
+        var remains = new TreeMap<NodeId, Remains>();
+        answers.forEach((node, answer) -> answer.join().ifPresent(each -> remains.put(node, each)));
+        return remains;
     }
 
-    private void putTogether(List<Path> folders, CheckpointId recorded, Path work, Path target) throws IOException {
-        Map<CheckpointId, StagedFile> staged = gatherStagedFiles(folders, work);
-        Function<DamagedDatabase, Optional<List<StagedFile>>> path =
-                copy -> new Holdings(copy.checkpoint(), staged).pathTo(recorded);
-        List<DamagedDatabase> opened = open(folders);
-        Path merged = work.resolve("merged");
-        List<StagedFile> later;
-        try {
-            // One from which no files lead to the recorded checkpoint is too old, too new, or of another history.
-            List<DamagedDatabase> oldestFirst = opened.stream()
-                    .filter(copy -> path.apply(copy).isPresent())
-                    .sorted(Comparator.comparingLong(copy -> copy.checkpoint().number()))
-                    .toList();
-            if (oldestFirst.isEmpty()) {
-                throw new StorageException("No damaged replica can be brought to " + recorded);
-            }
-            later = path.apply(oldestFirst.getFirst()).orElseThrow();
-            DamagedDatabase.merge(resources.rocks(), oldestFirst, merged);
-        } finally {
-            opened.forEach(DamagedDatabase::close);
-        }
-        ShardDatabase.create(resources.rocks(), target);
-        try (ShardDatabase database = ShardDatabase.open(resources.rocks(), target, _ -> {})) {
-            database.ingest(merged);
-            later.forEach(file -> database.ingest(file.in(work)));
-            database.verify();
-            if (!database.checkpoint().equals(recorded)) {
-                throw new StorageException("The files led to " + database.checkpoint() + ", and not to " + recorded);
-            }
-        }
-        Disk.flush(target);
-    }
-
-    /** Moves a sound copy of each into one folder. */
-    private static Map<CheckpointId, StagedFile> gatherStagedFiles(List<Path> folders, Path target) throws IOException {
-        var staged = new HashMap<CheckpointId, StagedFile>();
-        for (Path folder : folders) {
-            for (Path path : Disk.list(folder)) {
-                Optional<StagedFile> file = StagedFile.named(path);
-                if (file.isPresent()
-                        && file.get().isIntactIn(folder)
-                        && staged.putIfAbsent(file.get().id(), file.get()) == null) {
-                    Files.move(path, file.get().in(target));
+    private void putTogether(RunFile file, Map<NodeId, Remains> remains, Consumer<byte[]> pieces)
+            throws InterruptedException {
+        var sources = new TreeMap<>(remains);
+        long contentBytes = NewFile.contentBytes(file);
+        var checksums = new ByteWriter();
+        for (long offset = 0; offset < contentBytes; offset += PIECE_BYTES) {
+            var piece = new byte[(int) Math.min(PIECE_BYTES, contentBytes - offset)];
+            int checksumBytes = Integer.BYTES * Math.ceilDiv(piece.length, NewFile.PAGE_BYTES);
+            var copies = new ArrayList<byte[]>();
+            var claims = new ArrayList<ByteReader>();
+            for (NodeId node : List.copyOf(sources.keySet())) {
+                Offer offer = sources.get(node).offer;
+                try {
+                    copies.add(downloader.readRemains(node, offer, file, offset, piece.length));
+                    claims.add(new ByteReader(
+                            downloader.readRemains(node, offer, file, contentBytes + checksums.size(), checksumBytes)));
+                } catch (IOException e) {
+                    LOG.warn("Cannot read what is left of {} on {}: {}", file.name(), node, e.toString());
+                    sources.remove(node);
                 }
             }
+            for (int page = 0; page < piece.length; page += NewFile.PAGE_BYTES) {
+                checksums.writeInt(takeSoundPage(
+                                copies, claims.stream().map(ByteReader::readInt).toList(), piece, page)
+                        .orElseThrow(
+                                () -> new WorkFailure.DamagedFile(file.name(), "one page is bad in all its copies")));
+            }
+            pieces.accept(piece);
         }
-        return staged;
+        pieces.accept(checksums.toByteArray());
     }
 
-    private List<DamagedDatabase> open(List<Path> folders) {
-        var opened = new ArrayList<DamagedDatabase>();
-        for (Path folder : folders) {
-            try {
-                opened.add(DamagedDatabase.open(resources.rocks(), folder));
-            } catch (StorageException | IOException e) {
-                LOG.warn("A damaged replica is of no use: {}", e.getMessage());
+    /** Gives its checksum. A copy's own checksum of it may be what is damaged, so any copy's will do. */
+    private static OptionalInt takeSoundPage(List<byte[]> copies, List<Integer> claimed, byte[] piece, int from) {
+        int length = Math.min(NewFile.PAGE_BYTES, piece.length - from);
+        for (byte[] copy : copies) {
+            int checksum = CheckedFiles.checksum(copy, from, length);
+            if (claimed.contains(checksum)) {
+                System.arraycopy(copy, from, piece, from, length);
+                return OptionalInt.of(checksum);
             }
         }
-        return opened;
+        return OptionalInt.empty();
     }
 }

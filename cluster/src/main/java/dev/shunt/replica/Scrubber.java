@@ -1,12 +1,13 @@
 package dev.shunt.replica;
 
 import dev.shunt.replica.local.Replica;
-import dev.shunt.storage.disk.RocksEnvironment;
-import dev.shunt.storage.disk.ShardDatabase;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
+import dev.shunt.trace.files.RunFile;
+import dev.shunt.work.WorkFailure;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -25,13 +26,11 @@ final class Scrubber {
     private static final Duration REST = Duration.ofHours(1);
     private static final long BYTES_EACH_MILLISECOND = 8_000;
 
-    private final RocksEnvironment rocks;
     private final Collection<Replica> replicas;
     private final BooleanSupplier replicated;
 
     /** {@code replicated} says whether shards have replicas on other nodes. */
-    Scrubber(RocksEnvironment rocks, Collection<Replica> replicas, BooleanSupplier replicated) {
-        this.rocks = rocks;
+    Scrubber(Collection<Replica> replicas, BooleanSupplier replicated) {
         this.replicas = replicas;
         this.replicated = replicated;
     }
@@ -46,8 +45,8 @@ final class Scrubber {
         for (Replica replica : replicas) {
             try {
                 scrub(replica);
-            } catch (ExecutionException e) {
-                LOG.warn("A replica did not pass its check: {}", e.getCause().toString());
+            } catch (WorkFailure.DiskError e) {
+                LOG.warn("A replica could not be checked: {}", e.getMessage());
             }
         }
     }
@@ -63,19 +62,20 @@ final class Scrubber {
     }
 
     /** Files are read beside the replica's own tasks, so that no checkpoint waits for this. */
-    private void scrub(Replica replica) throws InterruptedException, ExecutionException {
-        for (Path file : replica.files().get()) {
-            Thread.sleep(file.toFile().length() / BYTES_EACH_MILLISECOND);
-            // A compaction may have deleted it meanwhile.
-            if (ShardDatabase.isSound(rocks, file) || !Files.exists(file)) {
+    private void scrub(Replica replica) throws InterruptedException {
+        Optional<ReplicaFiles> files = replica.files();
+        for (RunFile file : files.map(ReplicaFiles::namedFiles).orElse(Set.of())) {
+            Thread.sleep(file.bytes() / BYTES_EACH_MILLISECOND);
+            // A checkpoint may have deleted it meanwhile.
+            if (files.get().checked().isIntact(file) || !files.get().has(file)) {
                 continue;
             }
             if (replicated.getAsBoolean() && !replica.hasPeerBehind()) {
-                replica.verify().get();
+                files.get().verify(file);
                 return;
             }
             // To stop counting what may be the last copy would stop the cluster, for a block that nobody may ever read.
-            LOG.error("{} is damaged. It stays in use, as there may be no other copy", file);
+            LOG.error("{} is damaged. It stays in use, as there may be no other copy", replica.pathOf(file.name()));
         }
     }
 }

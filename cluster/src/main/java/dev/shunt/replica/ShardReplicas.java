@@ -4,26 +4,28 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.Space;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
- * This node's copies of shards. A checkpoint is an immutable file of the changes since its parent. It is first staged,
+ * This node's copies of shards. A checkpoint is a manifest and the immutable files that it names. It is first staged,
  * and becomes part of a replica only once the log has recorded it, so a replica never has to undo anything. No method
  * blocks.
  */
 public interface ShardReplicas {
     /**
-     * Whether the replica is at this checkpoint or can reach it through staged files, all flushed and undamaged. A
+     * Whether the replica has installed or staged this checkpoint, with all its files flushed and undamaged. A
      * shard with nothing on this disk holds only {@link CheckpointId#ORIGIN}.
      */
     boolean holds(ShardId shard, CheckpointId checkpoint);
 
     /**
-     * Moves every replica that holds this recorded checkpoint up to it, and frees the staged files and the memory that
+     * Moves every replica that holds this recorded checkpoint up to it, and deletes the files that
      * it makes needless. Harmless if repeated, or if a replica is already beyond it.
      */
     CompletableFuture<Void> install(CheckpointId recorded);
@@ -33,7 +35,7 @@ public interface ShardReplicas {
 
     /**
      * Cuts a checkpoint of a led shard at its last seal, before returning. Then, while work goes on, stages it here and
-     * on the followers. A follower that lacks the parent stages it too, for the repair that is under way. There is one
+     * on the followers. A follower that lacks the parent takes the new files too, for the repair that is under way. There is one
      * save at a time for each state, and {@code parent} is the one before, which the log has recorded.
      */
     CompletableFuture<Save> save(ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers);
@@ -44,14 +46,13 @@ public interface ShardReplicas {
         return save(shard, parent, checkpoint, new Followers(new TreeSet<>(followers), new TreeSet<>()));
     }
 
-    /** From now on, only these shards keep the files that they install, for the repair of a replica that missed them. */
-    void keepInstalledFiles(Set<ShardId> shards);
+    /** From now on, these are the shards of which another replica is behind or away, so that the one here may be the last. */
+    void markLagging(Set<ShardId> shards);
 
     /**
-     * Fetches the checkpoint files that this node's replica lacks. If the other node no longer has them, replaces the
-     * replica with a copy of that one's, keeping the staged files, which carry it onward. The old replica stays until the
-     * copy is whole and flushed, and also if the copy turns out to be older. So does one that is damaged. A copy that
-     * has to wait fails with {@link CopyPostponedException}.
+     * Fetches those files of another node's checkpoints that this node's replica lacks, or has damaged. What the replica had stays
+     * until the copy is whole and flushed, and also if the copy turns out to be older. A copy that has to wait fails with
+     * {@link CopyPostponedException}.
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
 
@@ -67,12 +68,13 @@ public interface ShardReplicas {
 
     /**
      * @param holders the nodes, this one included, that now hold it; a follower that fails or is late is left out
-     * @param bytesBySpace each space's part of the file
+     * @param bytesBySpace each space's part of the new files
      */
-    record Save(SortedSet<NodeId> holders, Map<Integer, Long> bytesBySpace) {
-        public long bytesOf(Set<Integer> spaces) {
-            return spaces.stream()
-                    .mapToLong(space -> bytesBySpace.getOrDefault(space, 0L))
+    record Save(SortedSet<NodeId> holders, Map<Space, Long> bytesBySpace) {
+        public long bytesOf(Predicate<Space> spaces) {
+            return bytesBySpace.keySet().stream()
+                    .filter(spaces)
+                    .mapToLong(bytesBySpace::get)
                     .sum();
         }
     }
@@ -80,11 +82,11 @@ public interface ShardReplicas {
     /**
      * Shares of the memory that is allowed for each purpose; 1 is the limit.
      *
-     * @param unsaved changes that no installed checkpoint holds yet
+     * @param unsaved changes that no checkpoint has written yet
      * @param pinned changes that only open snapshots keep alive
      */
     record Pressure(double unsaved, double pinned, long freeDiskBytes) {
-        /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
+        /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
         public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
     }
 }

@@ -38,7 +38,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
@@ -175,10 +174,9 @@ final class GenerationRun {
     }
 
     private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
-        Set<Integer> migrating;
+        Set<StoreId> migrating;
         try {
-            migrating =
-                    engine.migratingStores(shard).stream().map(StoreId::number).collect(Collectors.toSet());
+            migrating = engine.migratingStores(shard);
         } catch (StorageException noLongerLed) {
             // It fails the checkpoint, as the save itself would have.
             return CompletableFuture.failedFuture(noLongerLed);
@@ -188,7 +186,9 @@ final class GenerationRun {
                         order.parent(),
                         order.checkpoint(),
                         order.followers().get(shard))
-                .thenApply(save -> new Saved(Map.of(shard, save.holders()), Map.of(shard, save.bytesOf(migrating))));
+                .thenApply(save -> new Saved(
+                        Map.of(shard, save.holders()),
+                        Map.of(shard, save.bytesOf(space -> migrating.contains(space.store())))));
     }
 
     CompletableFuture<Saved> saved(CheckpointId checkpoint) {

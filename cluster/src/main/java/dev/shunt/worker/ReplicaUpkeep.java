@@ -50,7 +50,7 @@ final class ReplicaUpkeep {
     }
 
     void follow(ToWorker.Probe probe) {
-        replicas.keepInstalledFiles(probe.lagging());
+        replicas.markLagging(probe.lagging());
         replicas.spareTheNetwork(probe.slowIn().equals(Optional.of(Resource.NETWORK)));
         learn(probe.checkpoint());
         assigned = probe.assigned();

@@ -1,5 +1,6 @@
 package dev.shunt.engine;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.replica.DiskReplicas;
 import dev.shunt.replica.LocalNetwork;
 import dev.shunt.storage.CheckpointId;
@@ -59,7 +60,8 @@ interface RigStorage extends AutoCloseable {
         }
 
         OnDisk(Path folder, int shards, long heapBytes, long nativeBytes) {
-            this.replicas = new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), heapBytes, nativeBytes, 2);
+            this.replicas =
+                    new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), heapBytes, Sizes.STANDARD, 2);
             this.shards = IntStream.range(0, shards).mapToObj(ShardId::new).toList();
         }
 

@@ -33,6 +33,11 @@ public interface ShardState extends StateReader, AutoCloseable {
         throw new UnsupportedOperationException();
     }
 
+    /** Likewise, for runs that no checkpoint is expected to hold. They are not sent to the followers ahead of one. */
+    default RunStore temporaryRuns() {
+        return runs();
+    }
+
     /** The spaces that were created or forked, and not dropped. */
     default Set<Integer> spaces() {
         throw new UnsupportedOperationException();
@@ -65,7 +70,7 @@ public interface ShardState extends StateReader, AutoCloseable {
         throw new UnsupportedOperationException();
     }
 
-    /** Ends an epoch, does a bounded piece of folding forks away, and returns the state as it now stands. */
+    /** Ends an epoch, puts in the runs that checkpoints and merges have written, and returns the state as it now stands. */
     StateSnapshot seal();
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shunt.node;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
@@ -110,8 +111,7 @@ public final class Node {
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);
         NettyTransport transport = settings.transport(discovery);
-        var replicas =
-                new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
+        var replicas = new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), Sizes.STANDARD, cores);
 
         replicas.startScrubbing(newestShape::get);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);

@@ -1,14 +1,15 @@
 package dev.shunt.replica.files;
 
+import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.topology.NodeId;
+import dev.shunt.trace.files.CheckedFiles;
+import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Transport;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,16 +17,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
 
-/** Copies another node's offer to this disk, with a few chunks in flight. It blocks, and any number of threads may use it. */
+/** Reads the files that another node has offered, with a few chunks in flight. It blocks, and any number of threads may use it. */
 public final class Downloader {
     private static final int CHUNK_BYTES = 512 * 1024;
     private static final int GENTLE_CHUNK_BYTES = 32 * 1024;
     private static final int WINDOW_CHUNKS = 8;
     /** For all downloads together. On a thin link more would only wait in a queue, where they would seem lost. */
     private static final int CHUNKS_FROM_EACH_NODE = 16;
-    /** A large file is flushed as it comes, so that no flush of the log has to wait behind all of it. */
-    private static final int CHUNKS_EACH_FLUSH = 32;
 
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -43,39 +43,37 @@ public final class Downloader {
         this.gently = gently;
     }
 
-    /** Creates the folder and the files in it. Their contents are flushed, but not their names. */
-    public void download(NodeId from, Offer offer, Path folder) throws IOException, InterruptedException {
-        Files.createDirectory(folder);
-        for (int index = 0; index < offer.files().size(); index++) {
-            Path target = folder.resolve(offer.files().get(index).name());
-            if (!folder.equals(target.normalize().getParent())) {
-                throw new IOException(from + " offered a file outside its folder: " + target);
-            }
-            downloadFile(from, offer, index, target);
-        }
-    }
-
-    private void downloadFile(NodeId from, Offer offer, int index, Path target)
-            throws IOException, InterruptedException {
-        long bytes = offer.files().get(index).bytes();
-        Deque<CompletableFuture<FileServer.Chunk>> window = new ArrayDeque<>();
-        try (FileOutputStream file = new FileOutputStream(target.toFile())) {
-            long requested = 0;
-            for (int chunks = 1; requested < bytes || !window.isEmpty(); chunks++) {
+    /** The chunks' checksums vouch only for the way here. If the other node's disk has rotted unnoticed, it is told. */
+    public ReplicaFiles.Source source(NodeId from, Offer offer, RunFile file) {
+        return pieces -> {
+            var checksum = new CRC32C();
+            Deque<CompletableFuture<FileServer.Chunk>> window = new ArrayDeque<>();
+            for (long requested = 0; requested < file.bytes() || !window.isEmpty(); ) {
                 boolean gentle = gently.getAsBoolean();
-                while (requested < bytes && window.size() < (gentle ? 1 : WINDOW_CHUNKS)) {
-                    int length = (int) Math.min(gentle ? GENTLE_CHUNK_BYTES : CHUNK_BYTES, bytes - requested);
-                    var read = new FileServer.Read(offer.id(), index, requested, length);
-                    window.addLast(askInTurn(from, read));
+                while (requested < file.bytes() && window.size() < (gentle ? 1 : WINDOW_CHUNKS)) {
+                    int length = (int) Math.min(gentle ? GENTLE_CHUNK_BYTES : CHUNK_BYTES, file.bytes() - requested);
+                    window.addLast(askInTurn(from, new FileServer.Read(offer.id(), file, requested, length, false)));
                     requested += length;
                 }
-                file.write(receive(from, window.removeFirst()));
-                if (chunks % CHUNKS_EACH_FLUSH == 0) {
-                    file.getFD().sync();
-                }
+                byte[] piece = receive(from, window.removeFirst());
+                checksum.update(piece);
+                pieces.accept(piece);
             }
-            file.getFD().sync();
-        }
+            if ((int) checksum.getValue() != file.checksum()) {
+                transport
+                        .call(from, FileServer.VERIFY, new Offer(offer.id(), List.of(file)))
+                        .copy()
+                        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> null)
+                        .join();
+            }
+        };
+    }
+
+    /** A part of a file that may be damaged, with filler for the pages that cannot be read. */
+    public byte[] readRemains(NodeId from, Offer offer, RunFile file, long offset, int length)
+            throws IOException, InterruptedException {
+        return receive(from, askInTurn(from, new FileServer.Read(offer.id(), file, offset, length, true)));
     }
 
     private CompletableFuture<FileServer.Chunk> askInTurn(NodeId from, FileServer.Read read)
@@ -98,7 +96,7 @@ public final class Downloader {
         } catch (ExecutionException e) {
             throw new IOException("Cannot read a file from " + from, e);
         }
-        if (FileServer.checksum(chunk.bytes()) != chunk.checksum()) {
+        if (CheckedFiles.checksum(chunk.bytes(), 0, chunk.bytes().length) != chunk.checksum()) {
             throw new IOException("A piece of a file from " + from + " was damaged on its way");
         }
         return chunk.bytes();

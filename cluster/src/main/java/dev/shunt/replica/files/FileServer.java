@@ -1,32 +1,33 @@
 package dev.shunt.replica.files;
 
+import dev.shunt.storage.checkpoint.Pin;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.topology.NodeId;
+import dev.shunt.trace.files.CheckedFiles;
+import dev.shunt.trace.files.Folder;
+import dev.shunt.trace.files.NewFile;
+import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.zip.CRC32C;
 
 /** Serves pieces of the files that this node has offered. */
 public final class FileServer {
     static final Endpoint<Read, Chunk> READ = new Endpoint<>("replica.read", Read.class, Chunk.class);
+    static final Endpoint<Offer, Void> VERIFY = new Endpoint<>("replica.verify", Offer.class, Void.class);
 
     /** An offer that nobody has read for so long was made to a node that has since failed. */
     private static final Duration LEASE = Duration.ofSeconds(60);
-
-    private static final int PAGE_BYTES = 4096;
 
     private final Map<Long, Offered> offers = new ConcurrentHashMap<>();
     private final Map<NodeId, Long> lastReadNanos = new ConcurrentHashMap<>();
@@ -36,6 +37,10 @@ public final class FileServer {
             lastReadNanos.put(from, System.nanoTime());
             return CompletableFuture.supplyAsync(() -> read(read), executor);
         });
+        transport.serve(
+                VERIFY,
+                (_, suspect) -> CompletableFuture.runAsync(
+                        () -> suspect.files().forEach(offered(suspect.id()).replica::verify), executor));
     }
 
     /** Whether a node has asked for a piece of any offer so recently. */
@@ -49,33 +54,18 @@ public final class FileServer {
         return offered != null && System.nanoTime() - offered.lastReadNanos < within.toNanos();
     }
 
-    /** Offers the files in a scratch folder, and takes it over. */
-    public Offer offer(Scratch.Place folder) throws IOException {
-        return offer(folder, false);
-    }
-
-    /** Serves filler for each page that the disk refuses to read, so it is only for files with checksums of their own. */
-    public Offer offerDamaged(Scratch.Place folder) throws IOException {
-        return offer(folder, true);
-    }
-
-    private Offer offer(Scratch.Place folder, boolean damaged) throws IOException {
-        List<Path> paths = Disk.list(folder.path());
-        List<Offer.File> files = new ArrayList<>();
-        for (Path path : paths) {
-            files.add(new Offer.File(path.getFileName().toString(), Files.size(path)));
-        }
-        // Random, so that a download that began before a restart cannot go on with other files.
+    /** Pins the files until the offer ends. The replica's other files can be read too, as its manifest may be lost. */
+    public Offer offer(ReplicaFiles replica, Collection<RunFile> files) {
+        // Random, so that a download that began before a restart cannot go on without a pin.
         long id = ThreadLocalRandom.current().nextLong();
-        offers.put(id, new Offered(folder, paths, damaged));
-        return new Offer(id, files);
+        offers.put(id, new Offered(replica, files));
+        return new Offer(id, List.copyOf(files));
     }
 
-    /** Ends an offer and deletes its folder. */
     public void withdraw(long offer) {
         Offered offered = offers.remove(offer);
         if (offered != null) {
-            offered.folder.close();
+            offered.pin.close();
         }
     }
 
@@ -87,60 +77,59 @@ public final class FileServer {
         });
     }
 
-    private Chunk read(Read read) {
-        Offered offered = offers.get(read.offer());
+    private Offered offered(long offer) {
+        Offered offered = offers.get(offer);
         if (offered == null) {
-            throw new IllegalStateException("The files are no longer on offer");
+            throw new IllegalStateException("The file is no longer on offer");
         }
         offered.lastReadNanos = System.nanoTime();
-        byte[] bytes = new byte[read.length()];
-        try (RandomAccessFile file =
-                new RandomAccessFile(offered.paths.get(read.file()).toFile(), "r")) {
-            if (offered.damaged) {
-                readWhatIsLeft(file, read.offset(), bytes);
-            } else {
-                file.seek(read.offset());
-                file.readFully(bytes);
-            }
+        return offered;
+    }
+
+    private Chunk read(Read read) {
+        ReplicaFiles replica = offered(read.offer()).replica;
+        Folder folder = replica.checked().folder();
+        byte[] bytes;
+        try {
+            bytes = folder.read(read.file().name(), read.offset(), read.length());
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            if (!read.remains()) {
+                replica.verify(read.file());
+                throw new UncheckedIOException(e);
+            }
+            bytes = readWhatIsLeft(folder, read);
         }
-        return new Chunk(bytes, checksum(bytes));
+        return new Chunk(bytes, CheckedFiles.checksum(bytes, 0, bytes.length));
     }
 
-    private static void readWhatIsLeft(RandomAccessFile file, long offset, byte[] bytes) {
-        for (int from = 0; from < bytes.length; from += PAGE_BYTES) {
-            int to = Math.min(from + PAGE_BYTES, bytes.length);
+    private static byte[] readWhatIsLeft(Folder folder, Read read) {
+        var bytes = new byte[read.length()];
+        String name = read.file().name();
+        for (int from = 0; from < bytes.length; from += NewFile.PAGE_BYTES) {
+            int until = Math.min(from + NewFile.PAGE_BYTES, bytes.length);
             try {
-                file.seek(offset + from);
-                file.readFully(bytes, from, to - from);
+                int length = Math.clamp(folder.size(name) - read.offset() - from, 0, until - from);
+                System.arraycopy(folder.read(name, read.offset() + from, length), 0, bytes, from, length);
             } catch (IOException _) {
-                // Zeros could pass for an append that a crash tore.
-                Arrays.fill(bytes, from, to, (byte) -1);
+                Arrays.fill(bytes, from, until, (byte) -1);
             }
         }
+        return bytes;
     }
 
-    static int checksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
-    }
-
-    record Read(long offer, int file, long offset, int length) {}
+    /** @param remains whether filler will do for what cannot be read */
+    record Read(long offer, RunFile file, long offset, int length, boolean remains) {}
 
     record Chunk(byte[] bytes, int checksum) {}
 
     private static final class Offered {
-        final Scratch.Place folder;
-        final List<Path> paths;
-        final boolean damaged;
+        final ReplicaFiles replica;
+        final Pin pin;
         volatile long lastReadNanos = System.nanoTime();
 
-        Offered(Scratch.Place folder, List<Path> paths, boolean damaged) {
-            this.folder = folder;
-            this.paths = paths;
-            this.damaged = damaged;
+        Offered(ReplicaFiles replica, Collection<RunFile> files) {
+            this.replica = replica;
+            pin = replica.pin(files);
         }
     }
 }

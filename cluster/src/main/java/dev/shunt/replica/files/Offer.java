@@ -1,12 +1,11 @@
 package dev.shunt.replica.files;
 
+import dev.shunt.trace.files.RunFile;
 import java.util.List;
 
 /** Files that another node may download for a while. */
-public record Offer(long id, List<File> files) {
-    public record File(String name, long bytes) {}
-
+public record Offer(long id, List<RunFile> files) {
     public long bytes() {
-        return files.stream().mapToLong(File::bytes).sum();
+        return files.stream().mapToLong(RunFile::bytes).sum();
     }
 }

@@ -1,51 +1,50 @@
 package dev.shunt.replica.local;
 
 import dev.shunt.replica.files.Disk;
-import dev.shunt.replica.files.Scratch;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
-import dev.shunt.storage.disk.ShardDatabase;
+import dev.shunt.storage.checkpoint.Manifest;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.storage.state.Cut;
+import dev.shunt.storage.state.FileMaker;
 import dev.shunt.storage.state.LeaderState;
+import dev.shunt.trace.files.DiskFolder;
+import dev.shunt.trace.files.RunFile;
+import dev.shunt.work.WorkFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One shard's replica. Whatever changes it runs in the order of the calls, one at a time, and then publishes what the
- * replica holds, so that questions are answered from memory.
- */
+/** One shard's replica. Whatever changes its checkpoints runs in the order of the calls, one at a time. Questions are answered from memory. */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-    /** A copy that is begun now starts at about the recorded checkpoint, so older staged files are of no use to it. */
-    private static final int KEPT_WHILE_BEHIND = 8;
-    /** An hour's worth. A copy that takes longer must be made again. */
-    private static final int KEPT_DURING_REPAIR = 2000;
-
-    private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
-
     private final Path folder;
     private final Resources resources;
-    private final DatabaseSlot slot;
-    private final StagedFiles staged;
-    private final InstalledFiles installed;
     private final AtomicInteger repairs = new AtomicInteger();
     private final AtomicInteger discards = new AtomicInteger();
+    private final AtomicBoolean deletionQueued = new AtomicBoolean();
 
-    private volatile Holdings holdings = Holdings.NOTHING;
-    private volatile boolean present;
-    private volatile boolean keepsInstalledFiles;
+    /** Null while there is no folder. */
+    private volatile Arrivals arrivals;
+
+    private volatile boolean lagging;
+
     /** The last state that was led, which may be closed by now, or null. */
     private volatile LeaderState state;
 
@@ -54,76 +53,78 @@ public final class Replica {
 
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private boolean closed;
-    private boolean reopening;
 
     public Replica(Path folder, Resources resources) {
         this.folder = folder;
         this.resources = resources;
-        this.slot = new DatabaseSlot(folder, resources, this::onDamage);
-        this.staged = new StagedFiles(folder);
-        this.installed = new InstalledFiles(resources.scratch());
     }
 
     /** Takes stock of a folder that an earlier process left. */
     public CompletableFuture<Void> recover() {
-        return run(() -> {
-            slot.open();
-            staged.recover();
-        });
+        return run(this::open);
+    }
+
+    /** Creates the folder if there is none. */
+    private Arrivals open() throws IOException {
+        if (arrivals == null) {
+            Disk.createFolder(folder);
+            arrivals = new Arrivals(new ReplicaFiles(new DiskFolder(folder), new Upkeep()));
+        }
+        return arrivals;
+    }
+
+    public Optional<ReplicaFiles> files() {
+        return Optional.ofNullable(arrivals).map(Arrivals::files);
+    }
+
+    public Path pathOf(String file) {
+        return folder.resolve(file);
     }
 
     public boolean holds(CheckpointId checkpoint) {
-        return !slot.isDamaged() && holdings.pathTo(checkpoint).isPresent();
+        return files().map(files -> files.holds(checkpoint)).orElse(checkpoint.equals(CheckpointId.ORIGIN));
     }
 
-    /** Once the tasks before it have ended, and any damage has been dealt with. */
-    public CompletableFuture<Holdings> holdings() {
-        return call(this::currentHoldings);
-    }
-
-    public void keepInstalledFiles(boolean keep) {
-        if (keepsInstalledFiles != keep) {
-            keepsInstalledFiles = keep;
-            var _ = run(() -> {});
-        }
+    public void markLagging(boolean peerIsBehind) {
+        lagging = peerIsBehind;
     }
 
     /** Whether another replica of the shard is behind or away, so that this one may be the last. */
     public boolean hasPeerBehind() {
-        return keepsInstalledFiles;
+        return lagging;
     }
 
     public boolean isPresent() {
-        return present;
+        return arrivals != null;
     }
 
     /** Whether a whole copy would take the place of anything, sound or not. */
-    public boolean hasDatabase() {
-        return slot.isDamaged() || !holdings.installed().equals(CheckpointId.ORIGIN);
+    public boolean hasData() {
+        return !holds(CheckpointId.ORIGIN);
     }
 
-    /** Moves a flushed checkpoint file in from a scratch folder. */
-    public CompletableFuture<Void> stage(StagedFile file, Path fromFolder) {
-        return run(() -> staged.add(file, fromFolder));
+    public CompletableFuture<Arrivals> arrivals() {
+        Arrivals open = arrivals;
+        return open == null ? call(this::open) : CompletableFuture.completedFuture(open);
+    }
+
+    /** Stages a checkpoint now, or once a repair has brought the files that are missing. Says whether the replica holds it. */
+    public CompletableFuture<Boolean> stage(Manifest manifest) {
+        return call(() -> {
+            if (arrivals != null) {
+                arrivals.expect(manifest);
+                arrivals.stageComplete(newestRecorded);
+            }
+            return holds(manifest.id());
+        });
     }
 
     public CompletableFuture<Void> install(CheckpointId recorded) {
         learn(recorded);
         return run(() -> {
-            try {
-                advanceTo(recorded);
-            } catch (StorageException e) {
-                if (!e.isDamage()) {
-                    throw e;
-                }
-            }
-            Holdings now = currentHoldings();
-            boolean mending = repairs.get() > 0 || hasDamage();
-            for (StagedFile file : Stream.concat(now.staged().values().stream(), staged.damaged().stream())
-                    .toList()) {
-                if (now.isNeedless(file, recorded, mending ? KEPT_DURING_REPAIR : KEPT_WHILE_BEHIND)) {
-                    staged.remove(file);
-                }
+            if (arrivals != null) {
+                arrivals.files().install(recorded);
+                arrivals.stageComplete(newestRecorded);
             }
         });
     }
@@ -134,84 +135,24 @@ public final class Replica {
         }
     }
 
-    public CompletableFuture<ShardState> lead(CheckpointId recorded) {
+    /** @param sender flushes a new file, and sends it to the followers */
+    public CompletableFuture<ShardState> lead(
+            CheckpointId recorded, BiFunction<ReplicaFiles, RunFile, CompletableFuture<?>> sender) {
         learn(recorded);
         return call(() -> {
             closeState();
-            if (!advanceTo(recorded)) {
-                throw new StorageException(folder + " is at " + slot.checkpoint() + " and does not hold " + recorded);
+            if (!holds(recorded) || !open().files().install(recorded)) {
+                throw new StorageException(folder + " does not hold " + recorded);
             }
-            state = new LeaderState(slot.get().version(), resources.memory());
+            arrivals.keepAheadOnly(Set.of());
+            ReplicaFiles files = arrivals.files();
+            // Several nodes may lead from one checkpoint, and a deposed one may still be writing.
+            String prefix = recorded.number() + "-"
+                    + Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), Character.MAX_RADIX);
+            state = new LeaderState(
+                    new FileMaker(files, prefix, file -> sender.apply(files, file)), resources.states());
             return state;
         });
-    }
-
-    /** Returns whether the replica is at the checkpoint afterwards. */
-    private boolean advanceTo(CheckpointId recorded) throws IOException {
-        slot.open();
-        if (slot.isDamaged()) {
-            // It gives way only to files that lead from the empty state to all that it held.
-            if (recorded.precedes(newestRecorded) || !reaches(CheckpointId.ORIGIN, recorded)) {
-                return false;
-            }
-            closeState();
-            slot.replaceWithEmpty();
-        }
-        Optional<List<StagedFile>> path = currentHoldings().pathTo(recorded);
-        for (StagedFile file : path.orElse(List.of())) {
-            if (!staged.verify(file)) {
-                return false;
-            }
-            keepForOthers(file);
-            ingest(file);
-            staged.remove(file);
-            if (isLed()) {
-                state.installed(slot.get().version());
-            }
-        }
-        return path.isPresent();
-    }
-
-    /** Whether sound staged files lead from one checkpoint to another. */
-    private boolean reaches(CheckpointId from, CheckpointId to) {
-        return new Holdings(from, staged.byId())
-                .pathTo(to)
-                .filter(files -> files.stream().allMatch(staged::verify))
-                .isPresent();
-    }
-
-    /** Beyond half the replica's size, a whole copy costs little more than the files would. */
-    private void keepForOthers(StagedFile file) {
-        if (keepsInstalledFiles) {
-            try {
-                installed.add(
-                        file,
-                        folder,
-                        Math.min(Disk.size(folder) / 2, folder.toFile().getUsableSpace() / 4));
-            } catch (IOException e) {
-                LOG.debug("Cannot keep {}", file.in(folder), e);
-                installed.clear();
-            }
-        }
-    }
-
-    private void ingest(StagedFile file) throws IOException {
-        try {
-            slot.get().ingest(file.in(folder));
-        } catch (StorageException e) {
-            // After some failures, such as a full disk, RocksDB refuses all changes until it is opened again.
-            if (!e.isDamage() && !isLed()) {
-                slot.close();
-                slot.open();
-            }
-            throw e;
-        }
-        if (!slot.checkpoint().equals(file.id())) {
-            CheckpointId found = slot.checkpoint();
-            closeState();
-            slot.discard();
-            throw new StorageException(file.in(folder) + " held " + found + ", so the replica is discarded");
-        }
     }
 
     public Cut cut(CheckpointId parent, CheckpointId checkpoint) {
@@ -222,100 +163,39 @@ public final class Replica {
         return led.cut(parent, checkpoint);
     }
 
-    /** Links what another replica lacks into a new folder: checkpoint files if they do, and otherwise the database too. */
-    public CompletableFuture<Export> export(Path target, Holdings other) {
+    /** Shows the files and all known manifests, while no file is being deleted. Fails if there is no folder. */
+    public <T> CompletableFuture<T> inspect(BiFunction<ReplicaFiles, List<Manifest>, T> inspector) {
         return call(() -> {
-            if (!present) {
-                throw new StorageException("There is no replica in " + folder);
-            }
-            slot.open();
-            if (slot.isDamaged()) {
-                throw new StorageException("The replica in " + folder + " is damaged");
-            }
-            boolean whole = !installed.linkInto(target, other, slot.checkpoint());
-            if (whole) {
-                slot.get().export(target);
-            }
-            staged.linkInto(target, other);
-            return new Export(slot.checkpoint(), whole);
+            ReplicaFiles files = files().orElseThrow(() -> new StorageException("There is no replica in " + folder));
+            return inspector.apply(
+                    files,
+                    Stream.concat(files.manifests().stream(), arrivals.expected().stream())
+                            .toList());
         });
     }
 
-    /** Moves up to a recorded checkpoint, and reads all that it holds there. */
-    public CompletableFuture<String> digest(CheckpointId recorded) {
-        return call(() -> databaseAt(recorded).digest());
-    }
-
-    public CompletableFuture<Boolean> isEmpty(CheckpointId recorded) {
-        return call(() -> databaseAt(recorded).isEmpty());
-    }
-
-    /** Links the database as it is at a recorded checkpoint into a new folder, without any staged file. */
-    public CompletableFuture<Void> exportDatabase(Path target, CheckpointId recorded) {
-        return run(() -> databaseAt(recorded).export(target));
-    }
-
-    private ShardDatabase databaseAt(CheckpointId recorded) throws IOException {
-        if (!holds(recorded) || !advanceTo(recorded)) {
-            throw new StorageException(folder + " does not hold " + recorded);
-        }
-        return slot.get();
-    }
-
-    /** Takes over a flushed database, unless a repair has brought one as new. */
-    public CompletableFuture<Void> takeIfBehind(Scratch.Place database, CheckpointId checkpoint) {
-        return run(() -> {
-            slot.open();
-            if (!isLed() && slot.checkpoint().precedes(checkpoint)) {
-                slot.replaceWith(database.path());
-            }
-        });
-    }
-
-    /** Links a damaged database and the staged files into a new folder. Fails if the database is not damaged. */
-    public CompletableFuture<Void> exportDamaged(Path target) {
-        return run(() -> {
-            if (!slot.isDamaged()) {
-                throw new StorageException("There is no damaged replica in " + folder);
-            }
-            slot.linkInto(target);
-            staged.linkInto(target, Holdings.NOTHING);
-        });
-    }
-
-    /** Whether its database is damaged, and no copy is on its way, though it is known which checkpoint it should hold. */
+    /** Whether damage keeps it from holding the checkpoint that it should, and no copy is on its way. */
     public boolean needsSalvage() {
-        return slot.isDamaged() && repairs.get() == 0 && !newestRecorded.equals(CheckpointId.ORIGIN);
+        return hasDamage()
+                && repairs.get() == 0
+                && !newestRecorded.equals(CheckpointId.ORIGIN)
+                && !holds(newestRecorded);
+    }
+
+    private boolean hasDamage() {
+        return files().filter(ReplicaFiles::hasDamage).isPresent();
     }
 
     public CheckpointId newestRecorded() {
         return newestRecorded;
     }
 
-    /** For when there is a sign of damage. Reads the whole database, and stops using it if that is so. */
-    public CompletableFuture<Void> verify() {
-        return run(() -> {
-            installed.clear();
-            if (present) {
-                slot.get().verify();
-            }
-        });
-    }
-
-    /** The database's files just now. A compaction may delete them at any time. */
-    public CompletableFuture<List<Path>> files() {
-        return call(slot::files);
-    }
-
     /** Reads again whatever was found damaged, unless a copy is on its way, and uses what is sound after all. */
     public CompletableFuture<Void> retry() {
         return run(() -> {
-            if (repairs.get() == 0) {
-                staged.retry();
-                if (slot.isDamaged()) {
-                    closeState();
-                    slot.retry();
-                }
+            if (repairs.get() == 0 && hasDamage()) {
+                arrivals.files().retry();
+                arrivals.stageComplete(newestRecorded);
             }
         });
     }
@@ -327,75 +207,30 @@ public final class Replica {
     public CompletableFuture<Void> discard() {
         discards.incrementAndGet();
         return run(() -> {
-            closeState();
-            slot.close();
-            staged.forget();
-            installed.clear();
-            if (Files.exists(folder)) {
-                resources.scratch().discard(folder);
+            closeFolder();
+            try {
+                if (Files.exists(folder)) {
+                    resources.scratch().discard(folder);
+                }
+            } finally {
+                if (Files.exists(folder)) {
+                    open();
+                }
             }
-            slot.forgetDamage();
         });
     }
 
     public CompletableFuture<Void> close() {
         return run(() -> {
             closed = true;
-            closeState();
-            slot.close();
+            closeFolder();
         });
     }
 
-    /** Every task ends by dealing with damage, so an empty one will do. */
-    private void onDamage() {
-        run(() -> {}).exceptionally(failure -> {
-            LOG.warn("Cannot close the damaged replica in {}", folder, failure);
-            return null;
-        });
-    }
-
-    private void settle() {
-        boolean damaged = slot.isDamaged();
-        if (damaged) {
-            closeState();
-            slot.close();
-        }
-        if (damaged || closed || !keepsInstalledFiles) {
-            installed.clear();
-        }
-        if (!isLed()) {
-            // Its user may have closed it, and this reference would keep its caches alive.
-            closeState();
-        }
-        holdings = currentHoldings();
-        present = Files.exists(folder);
-        if (slot.awaitsOpening() && !closed && !reopening) {
-            reopenLater();
-        }
-    }
-
-    /** Nobody asks anything of a replica that holds nothing, so if all of a shard's are closed, nothing else would open them. */
-    private void reopenLater() {
-        reopening = true;
-        var _ = resources.submit(() -> {
-            Thread.sleep(REOPEN_INTERVAL);
-            return run(() -> {
-                reopening = false;
-                slot.open();
-            });
-        });
-    }
-
-    private boolean hasDamage() {
-        return slot.isDamaged() || !staged.damaged().isEmpty();
-    }
-
-    private Holdings currentHoldings() {
-        return new Holdings(slot.checkpoint(), staged.byId());
-    }
-
-    private boolean isLed() {
-        return state != null && state.isOpen();
+    private void closeFolder() {
+        closeState();
+        files().ifPresent(files -> files.checked().folder().close());
+        arrivals = null;
     }
 
     private void closeState() {
@@ -417,26 +252,44 @@ public final class Replica {
             if (closed) {
                 throw new StorageException(folder + " is closed");
             }
-            try {
-                settle();
-                return task.call();
-            } finally {
-                settle();
+            if (state != null && !state.isOpen()) {
+                // This reference would keep its runs on the heap.
+                state = null;
             }
+            return task.call();
         });
         lastTask = result;
         // A caller that cancels its future, or lets it time out, must not start the next task early.
         return result.copy();
     }
 
-    /** {@code whole} says that the database is in it, which is at {@code installed}. */
-    public record Export(CheckpointId installed, boolean whole) {}
-
     private interface Task {
         void run() throws IOException;
     }
 
-    /** While one is open, the replica keeps the staged files that will carry a copy onward. */
+    private final class Upkeep implements ReplicaFiles.Listener {
+        @Override
+        public void damaged(WorkFailure.DamagedFile damage) {
+            LOG.error("The replica is damaged. It is kept, but not used. In {}: {}", folder, damage.getMessage());
+            LeaderState led = state;
+            if (led != null) {
+                var _ = run(led::close);
+            }
+        }
+
+        /** If it fails, the next install tries again. */
+        @Override
+        public void unpinned() {
+            if (!deletionQueued.getAndSet(true)) {
+                var _ = run(() -> {
+                    deletionQueued.set(false);
+                    files().ifPresent(ReplicaFiles::deleteUnused);
+                });
+            }
+        }
+    }
+
+    /** One attempt to bring the replica up to date from elsewhere. Its methods block. */
     public final class Repair implements AutoCloseable {
         private final int discardsAtStart = discards.get();
         private final CheckpointId recordedAtStart = newestRecorded;
@@ -445,33 +298,54 @@ public final class Replica {
             repairs.incrementAndGet();
         }
 
-        /** Takes over a verified and flushed export of another replica. */
-        public CompletableFuture<Void> finish(Scratch.Place copy, Export export) {
-            return run(() -> {
-                if (discards.get() != discardsAtStart) {
-                    throw new StorageException(folder + " was discarded during its repair");
+        /** Damage seldom comes alone, so if there is any, this reads all other files. */
+        public void findAllDamage() {
+            files().filter(ReplicaFiles::hasDamage)
+                    .ifPresent(files -> files.soundFiles().forEach(files::verify));
+        }
+
+        /**
+         * Fetches what the replica lacks of some checkpoints, and stages them.
+         *
+         * @param recorded one that the log has recorded, which is installed. There may be a later one by now, but a slow node
+         *     would never have all files for that.
+         */
+        public void copy(
+                List<Manifest> manifests, CheckpointId recorded, Function<RunFile, ReplicaFiles.Source> sources)
+                throws IOException, InterruptedException, ExecutionException {
+            if (hasDamage()
+                    && manifests.stream().allMatch(manifest -> manifest.id().precedes(recordedAtStart))) {
+                throw new StorageException("The copy is too old to replace the damaged replica in " + folder);
+            }
+            Arrivals target = call(this::openUnlessDiscarded).get();
+            ReplicaFiles files = target.files();
+            CheckpointId installed = files.installed().orElse(Manifest.ORIGIN).id();
+            List<Manifest> wanted = manifests.stream()
+                    .filter(manifest -> !manifest.id().precedes(installed))
+                    .toList();
+            wanted.forEach(target::expect);
+            try (var _ = files.pin(Manifest.filesOf(wanted))) {
+                for (RunFile file : Manifest.filesOf(wanted)) {
+                    target.fetch(file, sources.apply(file));
                 }
-                for (Path path : Disk.list(copy.path())) {
-                    Optional<StagedFile> file = StagedFile.named(path);
-                    if (file.isPresent()) {
-                        staged.add(file.get(), copy.path());
-                    }
-                }
-                slot.open();
-                if (slot.isDamaged()
-                        && export.installed().precedes(recordedAtStart)
-                        && !reaches(export.installed(), recordedAtStart)) {
-                    throw new StorageException("The copy is too old to replace the damaged replica in " + folder);
-                }
-                if (export.whole() && !export.installed().precedes(slot.checkpoint())) {
-                    closeState();
-                    slot.replaceWith(copy.path());
-                } else if (!isLed()) {
-                    // The log may have recorded a later one by now, and a slow node would never have all files for
-                    // that.
-                    advanceTo(export.installed());
-                }
-            });
+                run(() -> finish(wanted, recorded)).get();
+            }
+        }
+
+        private void finish(List<Manifest> manifests, CheckpointId recorded) throws IOException {
+            manifests.forEach(openUnlessDiscarded()::expect);
+            arrivals.stageComplete(newestRecorded);
+            // What a damaged manifest named gives way only to a checkpoint that is known to be no older.
+            if (!hasDamage() || !recorded.precedes(recordedAtStart)) {
+                arrivals.files().install(recorded);
+            }
+        }
+
+        private Arrivals openUnlessDiscarded() throws IOException {
+            if (discards.get() != discardsAtStart) {
+                throw new StorageException(folder + " was discarded during its repair");
+            }
+            return open();
         }
 
         @Override

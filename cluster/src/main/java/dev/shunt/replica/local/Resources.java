@@ -1,15 +1,14 @@
 package dev.shunt.replica.local;
 
 import dev.shunt.replica.files.Scratch;
-import dev.shunt.storage.disk.RocksEnvironment;
-import dev.shunt.storage.memory.ShardMemory;
+import dev.shunt.storage.state.StateResources;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** What a node's replicas share. Tasks on the executor may block. */
-public record Resources(RocksEnvironment rocks, ShardMemory memory, Scratch scratch, Executor executor) {
+public record Resources(StateResources states, Scratch scratch, Executor executor) {
     public <T> CompletableFuture<T> submit(Callable<T> task) {
         return submitAfter(CompletableFuture.completedFuture(null), task);
     }

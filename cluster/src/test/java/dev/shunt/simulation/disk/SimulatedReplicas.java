@@ -116,9 +116,8 @@ public final class SimulatedReplicas implements ShardReplicas {
         });
     }
 
-    /** Here every repair is a whole copy. */
     @Override
-    public void keepInstalledFiles(Set<ShardId> shards) {}
+    public void markLagging(Set<ShardId> shards) {}
 
     @Override
     public CompletableFuture<Void> repair(ShardId shard, NodeId from) {

@@ -1,153 +1,275 @@
 package dev.shunt.storage.state;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
-import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StateSnapshot;
-import dev.shunt.storage.disk.DiskVersion;
-import dev.shunt.storage.memory.BlockCache;
-import dev.shunt.storage.memory.ShardCache;
-import dev.shunt.storage.memory.ShardMemory;
-import dev.shunt.storage.run.KeyRange;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
+import dev.shunt.storage.StorageException;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.trace.files.FileRun;
+import dev.shunt.trace.files.RunFile;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
- * A led shard. While one thread works on it as a {@link ShardState}, any other may call {@link #cut}, {@link #installed}
- * and {@link #close}.
+ * A led shard. While one thread works on it as a {@link ShardState}, any other may call {@link #cut} and {@link #close}. It has no
+ * thread or clock of its own, and nothing waits for the disk under its lock.
  */
-public final class LeaderState implements ShardState {
-    private final History history;
-    private final ShardCache cache;
-    private final OpenLayers layers;
-    private final Spaces spaces;
-    private final BlockCache.Scope blocks;
+public class LeaderState implements ShardState {
+    private final FileMaker files;
+    private final StateResources resources;
+    private final WorkContext work;
+    private final FileUsage usage;
+    private final FileMerges merges;
+    private final HeapAccount heap;
+    private final Map<Space, SpaceContents> spaces = new LinkedHashMap<>();
+    private final Set<Space> written = new LinkedHashSet<>();
+    private final Set<SpillingRuns> openRuns = ConcurrentHashMap.newKeySet();
+    private final List<Cut.Filed> filed = new ArrayList<>();
 
-    /** The spaces that have had an entry in the cache of blocks, and those of them that were dropped since the last seal. */
-    private final Set<Integer> cachedSpaces = new HashSet<>();
+    /** Null if a space has come or gone since it was made. */
+    private SortedSet<Space> names;
 
-    private final Set<Integer> droppedSpaces = new HashSet<>();
+    private long heapBytes;
+    private Seal seal;
+    private SavedSpaces saved;
 
-    /** Takes over the caller's hold on the version. */
-    public LeaderState(DiskVersion disk, ShardMemory budget) {
-        MirrorKeeper mirrors = new MirrorKeeper(budget.mirrors());
-        blocks = budget.blocks().openScope();
-        history = new History(disk, new RunLedger(budget), mirrors, blocks);
-        cache = budget.openShardCache();
-        layers = new OpenLayers(history, cache, mirrors);
-        spaces = new Spaces(layers, disk.manifest().layout());
+    /** Null before the first. */
+    private Cut cut;
+
+    /** The runs on the heap that a checkpoint is writing. Merged with later ones, their rows would be written twice. */
+    private Set<Run> cutRuns = Set.of();
+
+    private volatile boolean closed;
+
+    /** Opens the installed checkpoint. */
+    public LeaderState(FileMaker files, StateResources resources) {
+        this.files = files;
+        this.resources = resources;
+        work = resources.newWork();
+        usage = new FileUsage(files.replica());
+        merges = new FileMerges(files, resources, usage);
+        heap = new HeapAccount(resources);
+        saved = SavedSpaces.read(
+                files.replica().installed().orElseThrow(), files.replica().checked());
+        saved.spaces().forEach(this::set);
+        publish();
     }
 
     @Override
-    public byte[] get(int space, byte[] key) {
-        return openSpaces().get(space).get(key);
+    public final SortedSet<Space> heldSpaces() {
+        checkOpen();
+        if (names == null) {
+            names = Collections.unmodifiableSortedSet(new TreeSet<>(spaces.keySet()));
+        }
+        return names;
     }
 
     @Override
-    public <T> T getImmutable(int space, long number, Function<byte[], T> decoder) {
-        Branch branch = openSpaces().get(space);
-        branch.countReads(1);
-        return blocks.get(
+    public Map<String, Trace> traces(Space space) {
+        return contentsOf(space).traces();
+    }
+
+    @Override
+    public Optional<byte[]> note(Space space) {
+        return contentsOf(space).note();
+    }
+
+    private SpaceContents contentsOf(Space space) {
+        checkOpen();
+        return spaces.getOrDefault(space, SpaceContents.NONE);
+    }
+
+    @Override
+    public synchronized void put(Space space, Map<String, Trace> traces) {
+        set(space, new SpaceContents(new TreeMap<>(traces), note(space)));
+    }
+
+    @Override
+    public synchronized void note(Space space, byte[] note) {
+        set(space, new SpaceContents(traces(space), Optional.of(note)));
+    }
+
+    @Override
+    public synchronized void drop(Space space) {
+        checkOpen();
+        if (spaces.containsKey(space)) {
+            set(space, SpaceContents.NONE);
+            spaces.remove(space);
+            names = null;
+        }
+    }
+
+    private void set(Space space, SpaceContents contents) {
+        SpaceContents before = spaces.put(space, contents);
+        if (before == null) {
+            before = SpaceContents.NONE;
+            names = null;
+        }
+        written.add(space);
+        heapBytes += contents.heapBytes() - before.heapBytes();
+        if (!contents.filed().equals(before.filed())) {
+            usage.replace(space, before.filed(), contents.filed());
+            merges.reconsider(space);
+        }
+    }
+
+    @Override
+    public RunStore runs() {
+        return openRuns(true);
+    }
+
+    @Override
+    public RunStore temporaryRuns() {
+        return openRuns(false);
+    }
+
+    private synchronized RunStore openRuns(boolean sendsAhead) {
+        checkOpen();
+        var runs = new SpillingRuns(files, sendsAhead, openRuns::remove);
+        openRuns.add(runs);
+        return runs;
+    }
+
+    @Override
+    public synchronized StateSnapshot seal() {
+        checkOpen();
+        for (Cut.Filed each : filed) {
+            replace(each.replacements(), contents -> !contents.onHeap().isEmpty());
+        }
+        filed.clear();
+        merges.collect(
+                spaces.keySet(),
+                results -> replace(results, contents -> !contents.filed().isEmpty()));
+        List.copyOf(written).forEach(this::mergeOnHeap);
+        merges.start(spaces);
+        if (!written.isEmpty()) {
+            publish();
+        }
+        return new SealSnapshot(seal, heap.sealed(heapBytes, !cutRuns.isEmpty()));
+    }
+
+    private void replace(Replacements replacements, Predicate<SpaceContents> mayFit) {
+        for (Map.Entry<Space, SpaceContents> each : spaces.entrySet()) {
+            SpaceContents next = mayFit.test(each.getValue()) ? replacements.applyTo(each.getValue()) : each.getValue();
+            if (!next.equals(each.getValue())) {
+                set(each.getKey(), next);
+            }
+        }
+    }
+
+    /** A large run is left to the checkpoint, so that no epoch waits for it. */
+    private void mergeOnHeap(Space space) {
+        SpaceContents contents = contentsOf(space);
+        if (contents.onHeap().size() < 2) {
+            return;
+        }
+        Sizes sizes = resources.sizes();
+        List<Merge> due = MergePolicy.due(
                 space,
-                number,
-                () -> {
-                    cachedSpaces.add(space);
-                    return branch.getWithoutCaching(StateReader.keyOf(number));
-                },
-                decoder);
-    }
-
-    @Override
-    public byte[][] getAll(int space, List<byte[]> keys) {
-        Branch branch = openSpaces().get(space);
-        branch.countReads(keys.size());
-        return Overlays.getAll(branch.chain(), keys);
-    }
-
-    @Override
-    public Entries scan(int space, byte[] prefix, byte[] from) {
-        Branch branch = openSpaces().get(space);
-        return new LiveEntries(Overlays.cursor(branch.chain(), new KeyRange(prefix, from)), () -> branch.countReads(1));
-    }
-
-    @Override
-    public Set<Integer> spaces() {
-        return openSpaces().numbers();
-    }
-
-    @Override
-    public void create(int space) {
-        openSpaces().add(space, null);
-    }
-
-    @Override
-    public void fork(int space, int origin) {
-        openSpaces().add(space, spaces.get(origin));
-    }
-
-    @Override
-    public void drop(int space) {
-        openSpaces().drop(space);
-        if (cachedSpaces.remove(space)) {
-            droppedSpaces.add(space);
+                contents,
+                run -> run instanceof FileRun || run.rows() > sizes.bufferRows() || cutRuns.contains(run)
+                        ? MergePolicy.LEFT_ALONE
+                        : 1,
+                sizes.mergedRuns(),
+                sizes.blockRows() / 16);
+        if (!due.isEmpty()) {
+            set(
+                    space,
+                    new Replacements(
+                                    due,
+                                    due.stream()
+                                            .map(merge -> merge.onHeap(work))
+                                            .toList())
+                            .applyTo(contents));
         }
     }
 
-    @Override
-    public void put(int space, byte[] key, byte[] value) {
-        openSpaces().get(space).write(key, Objects.requireNonNull(value));
-    }
-
-    @Override
-    public void delete(int space, byte[] key) {
-        openSpaces().get(space).write(key, null);
-        if (key.length == Long.BYTES && cachedSpaces.contains(space)) {
-            blocks.forget(space, ByteBuffer.wrap(key).getLong());
+    private void publish() {
+        Seal before = seal;
+        boolean sameFiles = !usage.haveFilesChanged();
+        List<RunFile> used = sameFiles ? before.files() : usage.files();
+        seal = new Seal(
+                new LinkedHashMap<>(spaces),
+                heldSpaces(),
+                used,
+                sameFiles ? before.pin().share() : files.replica().pin(used));
+        if (before != null) {
+            before.pin().close();
         }
+        usage.releaseUnused();
+        written.clear();
     }
 
-    @Override
-    public Usage usage(int space) {
-        return openSpaces().get(space).usage();
-    }
-
-    @Override
-    public StateSnapshot seal() {
-        openSpaces().fold();
-        if (!droppedSpaces.isEmpty()) {
-            blocks.forgetAll(droppedSpaces::contains);
-            droppedSpaces.clear();
+    /** The shard at its last seal. Asked again for the same checkpoint, it gives the same. */
+    public synchronized Cut cut(CheckpointId parent, CheckpointId checkpoint) {
+        checkOpen();
+        Optional<Cut> before = Optional.ofNullable(cut);
+        if (before.filter(last -> last.id().equals(checkpoint)).isPresent()) {
+            return cut;
         }
-        return layers.seal(spaces.layout());
+        if (cut != null) {
+            saved = cut.saved().orElseThrow(() -> new StorageException(cut.id() + " has not been written"));
+        }
+        if (!saved.manifest().id().equals(parent)) {
+            throw new StorageException(
+                    "The last checkpoint of this state is " + saved.manifest().id() + ", and not " + parent);
+        }
+        HeapAccount.Span span = heap.cut();
+        cut = new Cut(
+                checkpoint, saved, seal, List.copyOf(filed), files, resources.newWork(), runs -> onFiled(runs, span));
+        cutRuns = cut.heapRuns();
+        filed.forEach(each -> each.replacements().inputs().forEach(cutRuns::remove));
+        before.ifPresent(Cut::release);
+        return cut;
     }
 
-    /** The changes from the parent up to the last seal. Asked again for the same checkpoint, it gives the same. */
-    public Cut cut(CheckpointId parent, CheckpointId checkpoint) {
-        return history.cut(parent, checkpoint);
+    private synchronized void onFiled(Cut.Filed runs, HeapAccount.Span span) {
+        filed.add(runs);
+        cutRuns = Set.of();
+        span.saved();
     }
 
-    /** Frees the runs that a newer version of the disk holds, and takes over the caller's hold on it. One at a time. */
-    public void installed(DiskVersion disk) {
-        history.installed(disk);
+    /** Whether a merge has ended, so that an epoch and a checkpoint would free files even if nothing is written. */
+    public boolean awaitsSeal() {
+        return !closed && merges.hasResults();
     }
 
     public boolean isOpen() {
-        return history.isOpen();
+        return !closed;
     }
 
-    private Spaces openSpaces() {
-        history.checkOpen();
-        return spaces;
+    private void checkOpen() {
+        if (closed) {
+            throw new StorageException("The shard is no longer led here");
+        }
     }
 
     @Override
-    public void close() {
-        history.close();
-        cache.close();
-        blocks.forgetAll(_ -> true);
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            merges.close();
+            Optional.ofNullable(cut).ifPresent(Cut::release);
+            usage.close();
+            seal.pin().close();
+            heap.close();
+            List.copyOf(openRuns).forEach(SpillingRuns::close);
+        }
     }
 }

@@ -1,6 +1,5 @@
 /**
- * A led shard. {@link dev.shunt.storage.state.LeaderState} resolves a space to its layers through a tree of forks. Each
- * layer is the open epoch's writes, over sealed runs, over a version of the disk; all but the first is an immutable
- * view that snapshots and checkpoints share.
+ * A shard as its leader holds it. An epoch adds runs on the heap, a checkpoint writes those to a file, and merges in the background
+ * keep the runs and the files few. Runs take each other's places only at a seal, on the thread that works on the shard.
  */
 package dev.shunt.storage.state;

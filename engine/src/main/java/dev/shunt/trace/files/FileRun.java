@@ -5,17 +5,17 @@ import dev.shunt.trace.Run;
 import java.util.List;
 
 /** A run in a file. The list of its blocks stays on the heap, and a block is checked each time that it is read. */
-final class FileRun implements Run {
+public final class FileRun implements Run {
     /** As it lies in the file, after the blocks. */
     record Index(List<Block> blocks) {}
 
     private final CheckedFiles files;
-    private final Manifest.SavedRun saved;
+    private final SavedRun saved;
     private final List<Block> blocks;
     private final long[] offsets;
     private final long rows;
 
-    FileRun(CheckedFiles files, Manifest.SavedRun saved, List<Block> blocks) {
+    FileRun(CheckedFiles files, SavedRun saved, List<Block> blocks) {
         this.files = files;
         this.saved = saved;
         this.blocks = blocks;
@@ -29,12 +29,12 @@ final class FileRun implements Run {
         }
     }
 
-    static FileRun open(CheckedFiles files, Manifest.SavedRun saved) {
+    public static FileRun open(CheckedFiles files, SavedRun saved) {
         byte[] index = files.read(saved.file().name(), saved.indexOffset(), saved.indexBytes(), saved.indexChecksum());
         return new FileRun(files, saved, Codec.decode(index, Index.class).blocks());
     }
 
-    Manifest.SavedRun saved() {
+    public SavedRun saved() {
         return saved;
     }
 
@@ -50,6 +50,11 @@ final class FileRun implements Run {
                 offsets[block],
                 blocks.get(block).bytes(),
                 blocks.get(block).checksum());
+    }
+
+    @Override
+    public long bytes() {
+        return saved.bytes();
     }
 
     @Override

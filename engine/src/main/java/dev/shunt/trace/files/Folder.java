@@ -10,7 +10,7 @@ import java.util.SortedSet;
  */
 public interface Folder {
     interface Output extends Closeable {
-        void append(byte[] bytes) throws IOException;
+        void append(byte[] bytes, int offset, int length) throws IOException;
 
         void sync() throws IOException;
     }
@@ -35,5 +35,11 @@ public interface Folder {
     /** Does nothing if there is none. */
     void delete(String name) throws IOException;
 
+    /** Flushes the bytes of a file that has been closed. */
+    void sync(String name) throws IOException;
+
     void sync() throws IOException;
+
+    /** Lets go of whatever it keeps open. */
+    default void close() {}
 }

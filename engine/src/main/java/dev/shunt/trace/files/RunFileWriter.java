@@ -1,68 +1,69 @@
 package dev.shunt.trace.files;
 
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.codec.Codec;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.RunWriter;
+import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 
-/**
- * Writes one new file of runs, for a checkpoint, a merge or a backfill. The file is pinned until this is closed. By then a manifest or
- * another pin must name it, or the next checkpoint deletes it.
- */
-public final class RunFileWriter implements AutoCloseable {
-    private final CheckedFiles files;
-    private final String name;
-    private final Folder.Output output;
-    private final ReplicaFiles.Pin pin;
-    private final CRC32C checksum = new CRC32C();
-    private final List<Function<Manifest.File, Run>> runs = new ArrayList<>();
-    private long size;
+/** Writes runs, one after another, into a new file. */
+public final class RunFileWriter {
+    private final NewFile file;
+    private final List<Function<RunFile, FileRun>> runs = new ArrayList<>();
     private long startOfRun;
+    private RunWriter open;
 
-    RunFileWriter(CheckedFiles files, String name, Folder.Output output, ReplicaFiles.Pin pin) {
-        this.files = files;
-        this.name = name;
-        this.output = output;
-        this.pin = pin;
+    public RunFileWriter(NewFile file) {
+        this.file = file;
     }
 
-    /** Takes the next block, as a {@link RunWriter} gives it. */
-    public void append(byte[] bytes) {
-        CheckedFiles.run(name, () -> output.append(bytes));
-        checksum.update(bytes);
-        size += bytes.length;
+    /** Takes a run as it is, from the heap or from another file. */
+    public void copy(Run run) {
+        for (int block = 0; block < run.blocks().size(); block++) {
+            append(run.read(block));
+        }
+        end(run.blocks());
     }
 
-    /** Ends a run of the blocks that were appended since the last. */
-    public void endRun(List<Run.Block> blocks) {
+    public void begin(BatchShape shape, WorkContext work) {
+        open = new RunWriter(shape.order(), this::append, work);
+    }
+
+    /** Consolidated rows, all of which come after those added since {@link #begin}. */
+    public void add(WeightedBatch rows) {
+        open.add(rows);
+    }
+
+    public void end() {
+        end(open.blocks());
+    }
+
+    private void append(byte[] bytes) {
+        file.append(bytes, 0, bytes.length);
+    }
+
+    private void end(List<Run.Block> blocks) {
         byte[] index = Codec.encode(new FileRun.Index(blocks));
         long offset = startOfRun;
-        long indexOffset = size;
+        long indexOffset = file.size();
         int indexBytes = index.length;
         int indexChecksum = RunWriter.checksum(index);
         append(index);
-        startOfRun = size;
-        runs.add(file -> new FileRun(
-                files, new Manifest.SavedRun(file, offset, indexOffset, indexBytes, indexChecksum), blocks));
+        startOfRun = file.size();
+        runs.add(whole ->
+                new FileRun(file.files(), new SavedRun(whole, offset, indexOffset, indexBytes, indexChecksum), blocks));
     }
 
-    /** Flushes the file and its name, and gives its runs in the order in which they were ended. */
-    public List<Run> finish() {
-        CheckedFiles.run(name, () -> {
-            output.sync();
-            files.folder().sync();
-        });
-        var file = new Manifest.File(name, size, (int) checksum.getValue());
-        return runs.stream().map(run -> run.apply(file)).toList();
+    /** The runs so far, in their order, as they would be in this file. It reads nothing, so the file need not be finished. */
+    public List<FileRun> runsIn(RunFile whole) {
+        return runs.stream().map(run -> run.apply(whole)).toList();
     }
 
-    @Override
-    public void close() {
-        try (pin) {
-            CheckedFiles.run(name, output::close);
-        }
+    public List<FileRun> finish() {
+        return runsIn(file.finish());
     }
 }

@@ -1,5 +1,2 @@
-/**
- * A shard's traces on disk. A checkpoint is a {@link dev.shunt.trace.files.Manifest} and the immutable files that it names, and that is
- * all that replication, repair and backup need to know.
- */
+/** Runs in immutable, checksummed files, and the folder that holds those. */
 package dev.shunt.trace.files;

@@ -1,0 +1,90 @@
+package dev.shunt.replica.local;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.checkpoint.Manifest;
+import dev.shunt.storage.checkpoint.Pin;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
+import dev.shunt.trace.files.RunFile;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+
+/** The files that come to a replica from other nodes, until a manifest on its disk names them. Safe from any thread. */
+public final class Arrivals {
+    private final ReplicaFiles files;
+    private final Map<RunFile, CountDownLatch> downloads = new ConcurrentHashMap<>();
+
+    /** Checkpoints of which some files are still missing. A replica that is behind gathers the newest while it copies an older one. */
+    private final Map<Manifest, Pin> expected = new HashMap<>();
+
+    private final Map<RunFile, Pin> ahead = new HashMap<>();
+
+    Arrivals(ReplicaFiles files) {
+        this.files = files;
+    }
+
+    ReplicaFiles files() {
+        return files;
+    }
+
+    /** Blocks until the replica has the file. If that is already on its way, the source is used only if the other fails. */
+    public void fetch(RunFile file, ReplicaFiles.Source source) throws IOException, InterruptedException {
+        var own = new CountDownLatch(1);
+        for (CountDownLatch other = downloads.putIfAbsent(file, own);
+                other != null;
+                other = downloads.putIfAbsent(file, own)) {
+            other.await();
+        }
+        try (var _ = files.pin(file.name())) {
+            if (!files.recover(file)) {
+                files.receive(file, source);
+            }
+        } finally {
+            downloads.remove(file);
+            own.countDown();
+        }
+    }
+
+    public synchronized void expect(Manifest manifest) {
+        expected.computeIfAbsent(manifest, _ -> files.pin(manifest.files()));
+    }
+
+    synchronized List<Manifest> expected() {
+        return List.copyOf(expected.keySet());
+    }
+
+    /** Stages those whose files are now all here. Of the ones before {@code recorded}, only the newest of all is worth waiting for. */
+    void stageComplete(CheckpointId recorded) {
+        List<Manifest> all = expected();
+        CheckpointId installed = files.installed().orElse(Manifest.ORIGIN).id();
+        for (Manifest manifest : all) {
+            CheckpointId id = manifest.id();
+            if (id.precedes(installed)
+                    || files.stage(manifest)
+                    || (id.precedes(recorded) && all.stream().anyMatch(other -> id.precedes(other.id())))) {
+                forget(manifest);
+            }
+        }
+    }
+
+    private synchronized void forget(Manifest manifest) {
+        expected.remove(manifest).close();
+    }
+
+    /** Keeps a file that the leader sends before any checkpoint names it. */
+    public synchronized void keepAhead(RunFile file) {
+        ahead.computeIfAbsent(file, _ -> files.pin(file.name()));
+    }
+
+    public synchronized void keepAheadOnly(Set<RunFile> upcoming) {
+        for (RunFile file : List.copyOf(ahead.keySet())) {
+            if (!upcoming.contains(file)) {
+                ahead.remove(file).close();
+            }
+        }
+    }
+}

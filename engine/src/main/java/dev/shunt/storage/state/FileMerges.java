@@ -1,0 +1,143 @@
+package dev.shunt.storage.state;
+
+import dev.shunt.batch.Sizes;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.files.FileRun;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Keeps a shard's runs and files few. It has at most one job of small merges and one of large ones, so that the runs of the last
+ * checkpoints do not pile up behind a merge that takes a minute. For one thread at a time.
+ */
+final class FileMerges {
+    /** After a failure, as for want of room. */
+    private static final int SEALS_OF_REST = 50;
+
+    private final FileMaker files;
+    private final StateResources resources;
+    private final FileUsage usage;
+    private final Lane small;
+    private final Lane large;
+    private final List<Lane> lanes;
+    private final Set<Run> busy = new HashSet<>();
+
+    private static final class Lane {
+        final Executor executor;
+
+        /** The spaces that may have a merge for it. */
+        final Set<Space> candidates = new LinkedHashSet<>();
+
+        volatile MergeJob job;
+        int rest;
+
+        Lane(Executor executor) {
+            this.executor = executor;
+        }
+    }
+
+    FileMerges(FileMaker files, StateResources resources, FileUsage usage) {
+        this.files = files;
+        this.resources = resources;
+        this.usage = usage;
+        small = new Lane(resources.smallMerges());
+        large = new Lane(resources.largeMerges());
+        lanes = List.of(large, small);
+    }
+
+    /** Its runs in files have changed, or it has been dropped. */
+    void reconsider(Space space) {
+        small.candidates.add(space);
+        large.candidates.add(space);
+    }
+
+    /** Safe from any thread. */
+    boolean hasResults() {
+        return lanes.stream().map(lane -> lane.job).anyMatch(job -> job != null && job.hasSucceeded());
+    }
+
+    void collect(Set<Space> spaces, Consumer<Replacements> taker) {
+        for (Lane lane : lanes) {
+            if (lane.job != null && lane.job.isDone()) {
+                try (MergeJob job = lane.job) {
+                    lane.job = null;
+                    job.inputs().forEach(busy::remove);
+                    job.replacements().ifPresentOrElse(taker, () -> {
+                        lane.rest = SEALS_OF_REST;
+                        spaces.forEach(this::reconsider);
+                    });
+                }
+            }
+        }
+    }
+
+    void start(Map<Space, SpaceContents> spaces) {
+        if (usage.hasSharingChanged()) {
+            spaces.keySet().forEach(this::reconsider);
+        }
+        for (Lane lane : lanes) {
+            if (lane.rest > 0) {
+                lane.rest--;
+            } else if (lane.job == null && !lane.candidates.isEmpty()) {
+                List<Merge> merges = choose(lane, spaces);
+                if (!merges.isEmpty()) {
+                    lane.job = new MergeJob(merges, files, resources, lane.executor);
+                }
+            }
+        }
+    }
+
+    private List<Merge> choose(Lane lane, Map<Space, SpaceContents> spaces) {
+        long mostRunBytes = lane == small ? resources.smallBytes() / 4 : Long.MAX_VALUE;
+        ToIntFunction<Run> holders =
+                run -> run instanceof FileRun filed && run.bytes() <= mostRunBytes && !busy.contains(run)
+                        ? usage.holders(filed)
+                        : MergePolicy.LEFT_ALONE;
+        var chosen = new ArrayList<Merge>();
+        long room = 8 * resources.smallBytes();
+        Sizes sizes = resources.sizes();
+        for (Iterator<Space> each = lane.candidates.iterator(); each.hasNext() && room > 0; ) {
+            Space space = each.next();
+            each.remove();
+            SpaceContents contents = spaces.getOrDefault(space, SpaceContents.NONE);
+            for (Merge merge : MergePolicy.due(space, contents, holders, sizes.mergedRuns(), sizes.blockRows())) {
+                room -= take(lane, merge, chosen);
+            }
+        }
+        for (FileRun run : usage.toMove(resources.smallBytes())) {
+            if (room > 0) {
+                room -= take(lane, Merge.move(run), chosen);
+            }
+        }
+        return chosen;
+    }
+
+    /** Returns how many bytes that adds to the job. */
+    private long take(Lane lane, Merge merge, List<Merge> chosen) {
+        boolean isSmall = merge.runs().stream().allMatch(run -> run.bytes() <= resources.smallBytes() / 4);
+        if (isSmall != (lane == small) || merge.runs().stream().anyMatch(busy::contains)) {
+            return 0;
+        }
+        busy.addAll(merge.runs());
+        chosen.add(merge);
+        return merge.bytes();
+    }
+
+    void close() {
+        for (Lane lane : lanes) {
+            if (lane.job != null) {
+                lane.job.close();
+                lane.job = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.shunt.storage.state;
+
+import dev.shunt.trace.Run;
+import dev.shunt.trace.files.FileRun;
+import dev.shunt.trace.files.NewFile;
+import dev.shunt.trace.files.RunFileWriter;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** Carries out some merges of runs in files, in the background, into one new file. */
+final class MergeJob implements AutoCloseable {
+    private final List<Merge> merges;
+    private final FileMaker files;
+    private final StateResources resources;
+    private final WorkContext work;
+    private final Pins pins = new Pins();
+    private final CompletableFuture<List<FileRun>> results;
+
+    /** It is done only once the followers have the file too, so that no checkpoint has to wait for a large one. */
+    MergeJob(List<Merge> merges, FileMaker files, StateResources resources, Executor executor) {
+        this.merges = merges;
+        this.files = files;
+        this.resources = resources;
+        work = resources.newWork();
+        pins.accept(files.replica()
+                .pin(inputs().map(run -> ((FileRun) run).saved().file())
+                        .distinct()
+                        .toList()));
+        results = CompletableFuture.completedFuture(null)
+                .thenApplyAsync(_ -> write(), executor)
+                .thenCompose(
+                        runs -> files.sendAhead(runs.getFirst().saved().file()).thenApply(_ -> runs));
+    }
+
+    Stream<Run> inputs() {
+        return merges.stream().flatMap(merge -> merge.runs().stream());
+    }
+
+    private List<FileRun> write() {
+        work.check();
+        long bytes = merges.stream().mapToLong(Merge::bytes).sum();
+        try {
+            if (resources.mergingBytes().addAndGet(bytes)
+                    > resources.spareDiskBytes().getAsLong()) {
+                throw new WorkFailure.DiskError("of a merge", new IOException("the disk has too little room"));
+            }
+            try (NewFile file = files.create(pins)) {
+                var writer = new RunFileWriter(file);
+                merges.forEach(merge -> merge.writeTo(writer, work));
+                return writer.finish();
+            }
+        } finally {
+            resources.mergingBytes().addAndGet(-bytes);
+        }
+    }
+
+    boolean isDone() {
+        return results.isDone();
+    }
+
+    boolean hasSucceeded() {
+        return results.state() == Future.State.SUCCESS;
+    }
+
+    /** For one that is done. Empty if the disk has failed it, which costs nothing but time. */
+    Optional<Replacements> replacements() {
+        return !hasSucceeded() && results.exceptionNow() instanceof WorkFailure
+                ? Optional.empty()
+                : Optional.of(new Replacements(merges, results.join()));
+    }
+
+    @Override
+    public void close() {
+        work.close();
+        pins.close();
+    }
+}

@@ -1,0 +1,89 @@
+package dev.shunt.storage.state;
+
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * Chooses the runs to merge. Some neighbours are due if there are {@code mergedRuns} of them, and none has more rows than the others
+ * together. So a row's run at least doubles whenever it is written again. With 4, runs of 8, 4, 1, 1, 1 are left alone,
+ * and one more of 1 makes all six into one.
+ */
+final class MergePolicy {
+    /** A merge holds a block of each run. */
+    private static final int MOST_RUNS = 16;
+
+    /** What {@code holders} gives for a run that is not to be merged. */
+    static final int LEFT_ALONE = 0;
+
+    interface Stretches {
+        void accept(int from, int until);
+    }
+
+    private MergePolicy() {}
+
+    /** Whether a space's runs keep their number and their order. Its owner reads them once, so merging would gain nothing. */
+    static boolean isFrozen(Space space) {
+        return !space.purpose().isEmpty() && !space.purpose().startsWith("buffer");
+    }
+
+    /**
+     * Cuts a trace where the number of its runs' holders changes. A merge across such a place would give a fork its own copy of
+     * rows that it shares with its origin.
+     */
+    static void forEachStretch(Trace trace, ToIntFunction<Run> holders, Stretches stretches) {
+        List<Run> runs = trace.runs();
+        int from = 0;
+        int current = LEFT_ALONE;
+        for (int index = 0; index <= runs.size(); index++) {
+            int own = index == runs.size() ? LEFT_ALONE : holders.applyAsInt(runs.get(index));
+            if (own != current) {
+                if (current != LEFT_ALONE) {
+                    stretches.accept(from, index);
+                }
+                from = index;
+                current = own;
+            }
+        }
+    }
+
+    /** @param leastRows a smaller run counts as this large, as a merge of so few costs little more than its setting up */
+    static List<Merge> due(
+            Space space, SpaceContents contents, ToIntFunction<Run> holders, int mergedRuns, int leastRows) {
+        var due = new ArrayList<Merge>();
+        if (!isFrozen(space)) {
+            for (Trace trace : contents.traces().values()) {
+                forEachStretch(trace, holders, (first, until) -> {
+                    for (int from = first; from < until - 1; ) {
+                        int end = endOfDue(trace.runs(), from, until, mergedRuns, leastRows);
+                        if (end > from) {
+                            due.add(Merge.of(space, trace, from, end));
+                        }
+                        from = Math.max(end, from + 1);
+                    }
+                });
+            }
+        }
+        return due;
+    }
+
+    /** Fewer do at the start of a trace, or a table that one run has emptied would keep its rows on disk. */
+    private static int endOfDue(List<Run> runs, int from, int until, int mergedRuns, int leastRows) {
+        int fewest = from == 0 && runs.getFirst().rows() > (long) mergedRuns * leastRows ? 2 : mergedRuns;
+        int end = from;
+        long sum = 0;
+        long largest = 0;
+        for (int count = 1; count <= Math.min(until - from, Math.max(MOST_RUNS, mergedRuns)); count++) {
+            long rows = Math.max(leastRows, runs.get(from + count - 1).rows());
+            sum += rows;
+            largest = Math.max(largest, rows);
+            if (count >= fewest && 2 * largest <= sum) {
+                end = from + count;
+            }
+        }
+        return end;
+    }
+}
