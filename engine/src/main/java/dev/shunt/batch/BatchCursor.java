@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
  * files to the snapshot that it reads.
  */
 public interface BatchCursor {
+    BatchCursor NONE = () -> null;
+
     /** Null at the end. A batch may be empty, as when a filter has passed no row of this piece. */
     WeightedBatch next();
 

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.group.GroupOperator;
 import dev.shunt.operator.index.IndexOperator;
+import dev.shunt.operator.join.JoinOperator;
 import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
 
@@ -31,7 +32,7 @@ public final class Operators {
             case Source.FedValues _ -> throw new IllegalArgumentException("Fed values are read from traces: " + source);
 
             case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
-            case Source.Joined _ -> throw new UnsupportedOperationException();
+            case Source.Joined join -> new JoinOperator(join, stores);
         };
     }
 }

@@ -57,6 +57,21 @@ public interface StoreRows {
         return KeyedCursor.keyByKey(keys, range -> read(List.of(range), columns, work));
     }
 
+    /** Like {@link #lookup}, but of each key it gives either all rows, or exactly the first {@code limit}. */
+    default KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
+        return lookup(keys, columns, work);
+    }
+
+    /** As {@link Trace#split}. With a {@code keyWidth} beyond that of the store's key, it may cut among the rows of one key. */
+    default List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+        return List.of(range);
+    }
+
+    /** About how many rows a scan of all would read. */
+    default long storedRows() {
+        return 0;
+    }
+
     /** The rows of a trace, as they are. */
     static StoreRows of(Trace trace) {
         return new StoreRows() {

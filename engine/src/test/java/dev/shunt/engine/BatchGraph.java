@@ -67,7 +67,7 @@ final class BatchGraph {
     }
 
     private SourceOperator operatorOf(Source.Joined join) {
-        return new RecomputingJoin(join, stores);
+        return Operators.of(join, stores::get);
     }
 
     /** @param writes each table's changes, with the old row of an update retracted */

@@ -6,9 +6,9 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.expression.Expressions;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.operator.Operators;
+import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.group.FedValues;
 import dev.shunt.operator.table.TableOperator;
@@ -160,21 +160,15 @@ public final class ProgramCompiler {
                     .map(reader -> new CompiledFlow(reader.input(), reader.target.operator, expressions))
                     .toList();
             boolean isJoin = !(source instanceof Source.Stored || source instanceof Source.FedValues);
-            return new CompiledSource(read, its, flows, isJoin ? compileJoin(source) : null);
+            return new CompiledSource(read, its, flows, isJoin ? compileJoin(source, columnsOf(flows)) : null);
         }
 
-        private SourceNode.Origin.Joined compileJoin(Source source) {
+        private SourceNode.Origin.Joined compileJoin(Source source, BitSet wanted) {
+            SourceOperator operator =
+                    Operators.of(source, id -> node(id).store()).narrowedTo(wanted);
             Map<StoreId, BitSet> columns = new LinkedHashMap<>();
-            source.stores().forEach(id -> columns.put(id, new BitSet()));
-            List<Source.Side> sides = source instanceof Source.Joined join
-                    ? List.of(join.left(), join.right())
-                    : ((Source.LookedUp) source).sides();
-            for (Source.Side side : sides) {
-                BitSet its = columns.get(side.store());
-                its.or(Expressions.columns(side.filter()));
-                side.columns().forEach(column -> its.or(Expressions.columns(column)));
-            }
-            return new SourceNode.Origin.Joined(columns, Operators.of(source, id -> node(id).store()));
+            source.stores().forEach(id -> columns.put(id, operator.columnsOf(id)));
+            return new SourceNode.Origin.Joined(columns, operator);
         }
 
         private static BitSet columnsOf(List<CompiledFlow> flows) {

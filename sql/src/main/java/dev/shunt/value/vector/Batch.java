@@ -54,6 +54,11 @@ public final class Batch {
         return size;
     }
 
+    /** For each row, its index among those of the source. The array may be longer, and must not be changed. */
+    public int[] sourceRows() {
+        return rows;
+    }
+
     public Vector column(int column) {
         Vector vector = columns.get(column);
         if (vector == null) {

@@ -1,0 +1,182 @@
+package dev.shunt.operator.join;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.operator.BatchFilter;
+import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import dev.shunt.work.WorkContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A {@link Source.Joined}. {@link JoinChanges} finds its changes, and {@link JoinedRows} lists its rows. */
+public final class JoinOperator implements SourceOperator {
+    final JoinSide left;
+    final JoinSide right;
+
+    private final Source.Joined source;
+    private final Function<StoreId, Store> stores;
+    private final int leftWidth;
+    private final int width;
+    private final int[] wanted;
+    private final BatchFilter condition;
+
+    public JoinOperator(Source.Joined source, Function<StoreId, Store> stores) {
+        this(source, stores, _ -> true);
+    }
+
+    private JoinOperator(Source.Joined source, Function<StoreId, Store> stores, IntPredicate columns) {
+        this.source = source;
+        this.stores = stores;
+        leftWidth = source.left().columns().size();
+        int both = leftWidth + source.right().columns().size();
+        width = source.kind().keepsRightColumns() ? both : leftWidth;
+        wanted = IntStream.range(0, width).filter(columns).toArray();
+        condition = BatchFilter.of(source.condition(), new VectorCompiler());
+        var needed = new BitSet();
+        needed.or(Expressions.columns(source.condition()));
+        Arrays.stream(wanted).forEach(needed::set);
+        left = sideOf(source.left(), needed.get(0, leftWidth));
+        right = sideOf(source.right(), needed.get(leftWidth, both));
+    }
+
+    private JoinSide sideOf(Source.Side side, BitSet needed) {
+        return new JoinSide(side, stores.apply(side.store()), source.keyWidth(), needed);
+    }
+
+    @Override
+    public SourceOperator narrowedTo(BitSet columns) {
+        return new JoinOperator(source, stores, columns::get);
+    }
+
+    @Override
+    public BitSet columnsOf(StoreId store) {
+        var columns = new BitSet();
+        Stream.of(left, right).filter(side -> side.store.equals(store)).forEach(side -> columns.or(side.storedColumns));
+        return columns;
+    }
+
+    @Override
+    public StoreRows rows(Function<StoreId, StoreRows> sides) {
+        return new JoinedRows(this, sides.apply(left.store), sides.apply(right.store));
+    }
+
+    @Override
+    public BatchCursor changes(Function<StoreId, Transition> sides, WorkContext work) {
+        var ofLeft = new SideChanges(left, sides.apply(left.store), work);
+        var ofRight = new SideChanges(right, sides.apply(right.store), work);
+        return new Stages()
+                .then(ofLeft::load)
+                .then(ofRight::load)
+                .then(() -> JoinChanges.of(this, ofLeft, ofRight, work))
+                .thenRun(ofLeft::release)
+                .thenRun(ofRight::release);
+    }
+
+    boolean hasCondition() {
+        return !condition.conditions().isEmpty();
+    }
+
+    boolean givesPairs() {
+        return source.kind().keepsRightColumns();
+    }
+
+    /** Whether a row of this side can be shown without a partner's columns. */
+    boolean showsAlone(JoinSide side) {
+        return source.kind() == JoinKind.FULL || (side == left && source.kind() != JoinKind.INNER);
+    }
+
+    /** Whether it is the rows that have a match that are shown so, and not those that have none. */
+    boolean showsMatched() {
+        return source.kind() == JoinKind.SEMI;
+    }
+
+    /** Moves the pairs for which the condition holds to the front of the two arrays of indexes, and returns their number. */
+    int keepMatches(
+            JoinSide side,
+            WeightedBatch rows,
+            int[] own,
+            WeightedBatch partners,
+            int[] theirs,
+            int count,
+            WorkContext work) {
+        if (!hasCondition() || count == 0) {
+            return count;
+        }
+        Batch passed = work.evaluate(() ->
+                condition.apply(Batch.of(count, column -> column(column, side, rows, own, partners, theirs, count))));
+        // Whoever takes the joined rows counts those.
+        work.countSteps(count - passed.size());
+        int[] kept = passed.sourceRows();
+        for (int pair = 0; pair < passed.size(); pair++) {
+            own[pair] = own[kept[pair]];
+            theirs[pair] = theirs[kept[pair]];
+        }
+        return passed.size();
+    }
+
+    /** Joins rows of one side with rows of the other, by their indexes. If {@code partners} is null, its columns are NULL. */
+    WeightedBatch gather(
+            JoinSide side, WeightedBatch rows, int[] own, WeightedBatch partners, int[] theirs, long[] weights) {
+        int count = weights.length;
+        int[] ownRows = isWhole(rows, own, count) ? null : own;
+        int[] theirRows = partners == null || isWhole(partners, theirs, count) ? null : theirs;
+        var columns = new Vector[width];
+        for (int column : wanted) {
+            columns[column] = column(column, side, rows, ownRows, partners, theirRows, count);
+        }
+        return new WeightedBatch(columns, weights, count);
+    }
+
+    /** As when each row has exactly one partner. Its columns then need no copying. */
+    private static boolean isWhole(WeightedBatch rows, int[] indexes, int count) {
+        return count == rows.size() && Arrays.equals(indexes, 0, count, Vectors.ascending(count), 0, count);
+    }
+
+    private Vector column(
+            int column, JoinSide side, WeightedBatch rows, int[] own, WeightedBatch partners, int[] theirs, int count) {
+        boolean isOwn = column < leftWidth == (side == left);
+        if (!isOwn && partners == null) {
+            return JoinSide.NULLS;
+        }
+        Vector values =
+                (isOwn ? rows : partners).columns()[side.keyWidth + (column < leftWidth ? column : column - leftWidth)];
+        int[] indexes = isOwn ? own : theirs;
+        return indexes == null ? values : values.select(indexes, count);
+    }
+
+    /** The first {@code count} of these rows of a side, as the join shows them without a partner. */
+    BatchCursor alone(JoinSide side, WeightedBatch rows, int[] shown, int count, WorkContext work) {
+        return new BatchCursor() {
+            private int given;
+
+            @Override
+            public WeightedBatch next() {
+                if (given == count) {
+                    return null;
+                }
+                int[] some = Arrays.copyOfRange(
+                        shown, given, Math.min(count, given + work.sizes().batchRows()));
+                given += some.length;
+                var weights = new long[some.length];
+                for (int index = 0; index < some.length; index++) {
+                    weights[index] = rows.weights()[some[index]];
+                }
+                return gather(side, rows, some, null, null, weights);
+            }
+        };
+    }
+}

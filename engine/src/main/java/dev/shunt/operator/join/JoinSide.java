@@ -1,0 +1,136 @@
+package dev.shunt.operator.join;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.operator.BatchFilter;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.work.WorkContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A compiled {@link Source.Side}. Its rows are the {@link #keyWidth} columns of its key, and then the side's own columns. Those that
+ * nobody wants are null, and so may the key be in rows that were looked up.
+ */
+final class JoinSide {
+    static final Vector NULLS = Vector.repeating(null);
+
+    final StoreId store;
+    final int keyWidth;
+    final RowOrder keyOrder;
+
+    /** Whether the store has at most one row for a key. */
+    final boolean unique;
+
+    /** The store's columns that the filter and the wanted columns are made from. */
+    final BitSet storedColumns = new BitSet();
+
+    private final BatchShape shape;
+    private final BatchFilter filter;
+
+    /** For each column, the stored one that it equals, or -1. */
+    private final int[] picked;
+
+    /** Null where a column is not wanted. */
+    private final VectorEvaluator[] columns;
+
+    private final boolean onlyPicks;
+
+    /** @param wanted of the side's own columns, from 0 on */
+    JoinSide(Source.Side side, Store of, int keyWidth, BitSet wanted) {
+        this.keyWidth = keyWidth;
+        store = side.store();
+        keyOrder = RowOrder.byKey(keyWidth);
+        unique = (of instanceof Store.Table || of instanceof Store.Groups)
+                && of.keyColumns().size() == keyWidth;
+        int width = keyWidth + side.columns().size();
+        shape = new BatchShape(keyOrder, width, 0, new Combine.AddWeights());
+        var compiler = new VectorCompiler();
+        filter = BatchFilter.of(side.filter(), compiler);
+        storedColumns.or(Expressions.columns(side.filter()));
+        picked = new int[width];
+        Arrays.fill(picked, -1);
+        columns = new VectorEvaluator[width];
+        for (int part = 0; part < keyWidth; part++) {
+            picked[part] = of.keyColumns().get(part);
+        }
+        boolean computes = false;
+        for (int column = keyWidth; column < width; column++) {
+            if (wanted.get(column - keyWidth)) {
+                Expression value = side.columns().get(column - keyWidth);
+                storedColumns.or(Expressions.columns(value));
+                columns[column] = compiler.compile(value);
+                picked[column] = value instanceof Expression.Column stored ? stored.index() : -1;
+                computes |= picked[column] < 0 && !Expressions.columns(value).isEmpty();
+            }
+        }
+        onlyPicks = !computes && filter.conditions().isEmpty();
+    }
+
+    WeightedBatch project(WeightedBatch stored, WorkContext work) {
+        return project(stored, null, work).rows();
+    }
+
+    /** @param keys a number for each stored row, which stays with it; or null */
+    KeyedRows project(WeightedBatch stored, int[] keys, WorkContext work) {
+        if (stored.size() == 0) {
+            return KeyedRows.EMPTY;
+        }
+        work.countSteps(stored.size());
+        if (onlyPicks) {
+            return new KeyedRows(new WeightedBatch(columnsOf(stored, null), stored.weights(), stored.size()), keys);
+        }
+        return work.evaluate(() -> {
+            Batch passed = filter.apply(stored.asBatch());
+            if (passed.size() == 0) {
+                return KeyedRows.EMPTY;
+            }
+            return new KeyedRows(
+                    new WeightedBatch(columnsOf(stored, passed), WeightedBatch.weightsOf(passed), passed.size()),
+                    keys == null ? null : KeyedRows.select(keys, passed.sourceRows(), passed.size()));
+        });
+    }
+
+    /** @param passed null if all rows pass, and each column is a stored one or a constant */
+    private Vector[] columnsOf(WeightedBatch stored, Batch passed) {
+        var result = new Vector[columns.length];
+        for (int column = 0; column < result.length; column++) {
+            if (picked[column] >= 0) {
+                Vector all = stored.columns()[picked[column]];
+                result[column] = passed == null || all == null ? all : passed.column(picked[column]);
+            } else if (columns[column] != null) {
+                result[column] = columns[column].evaluate(passed);
+            }
+        }
+        return result;
+    }
+
+    /** Only the key's columns, without weights, and before the filter. */
+    WeightedBatch keysOfStored(WeightedBatch stored) {
+        var key = new Vector[keyWidth];
+        Arrays.setAll(key, part -> stored.columns()[picked[part]]);
+        return new WeightedBatch(key, null, stored.size());
+    }
+
+    /** The pieces must all have the same columns. */
+    WeightedBatch concatenate(List<WeightedBatch> pieces) {
+        return pieces.isEmpty() ? WeightedBatch.EMPTY : shape.concatenate(pieces);
+    }
+
+    /** The distinct keys of some of its rows, which are in order. */
+    Keys keysOf(WeightedBatch rows) {
+        return Keys.ofSorted(keyOrder, keyWidth, rows);
+    }
+}

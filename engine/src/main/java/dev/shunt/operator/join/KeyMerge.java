@@ -1,0 +1,89 @@
+package dev.shunt.operator.join;
+
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.Positions;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
+
+/** Finds sorted rows among sorted keys by going through both in step. */
+final class KeyMerge {
+    private KeyMerge() {}
+
+    /** The keys as rows, without weights. */
+    static WeightedBatch rowsOf(Keys keys) {
+        return new WeightedBatch(keys.columns(), null, keys.size());
+    }
+
+    /** For each row, the index of the key that it starts with, or -1. */
+    static int[] find(WeightedBatch rows, Keys keys) {
+        var found = new int[rows.size()];
+        Arrays.fill(found, -1);
+        if (rows.size() == 0 || keys.size() == 0) {
+            return found;
+        }
+        IntBinaryOperator order = order(rows, rowsOf(keys), keys.width());
+        int firstKey = Positions.first(0, keys.size(), each -> order.applyAsInt(0, each) <= 0);
+        int firstRow = Positions.first(0, rows.size(), each -> order.applyAsInt(each, 0) >= 0);
+        if (keys.width() == 1 && areLongsAlike(rows.columns()[0], keys.columns()[0])) {
+            mergeLongs(longsOf(rows.columns()[0]), firstRow, longsOf(keys.columns()[0]), firstKey, keys.size(), found);
+            return found;
+        }
+        for (int row = firstRow, key = firstKey; row < found.length && key < keys.size(); ) {
+            int sign = order.applyAsInt(row, key);
+            if (sign > 0) {
+                key++;
+            } else {
+                found[row++] = sign == 0 ? key : -1;
+            }
+        }
+        return found;
+    }
+
+    private static void mergeLongs(long[] rows, int firstRow, long[] keys, int firstKey, int keyCount, int[] found) {
+        for (int row = firstRow, key = firstKey; row < found.length && key < keyCount; ) {
+            if (rows[row] > keys[key]) {
+                key++;
+            } else {
+                found[row] = rows[row] == keys[key] ? key : -1;
+                row++;
+            }
+        }
+    }
+
+    /** Compares a row of one batch with a row of another, by their first {@code width} columns. */
+    static IntBinaryOperator order(WeightedBatch one, WeightedBatch other, int width) {
+        var ones = new long[width][];
+        var others = new long[width][];
+        for (int part = 0; part < width; part++) {
+            if (!areLongsAlike(one.columns()[part], other.columns()[part])) {
+                RowOrder byKey = RowOrder.byKey(width);
+                return (row, otherRow) -> byKey.compare(width, one, row, other, otherRow);
+            }
+            ones[part] = longsOf(one.columns()[part]);
+            others[part] = longsOf(other.columns()[part]);
+        }
+        return (row, otherRow) -> {
+            int sign = 0;
+            for (int part = 0; part < ones.length && sign == 0; part++) {
+                sign = Long.compare(ones[part][row], others[part][otherRow]);
+            }
+            return sign;
+        };
+    }
+
+    /** Whether comparing their longs is comparing their values. */
+    static boolean areLongsAlike(Vector one, Vector other) {
+        return one instanceof Vector.Longs ones
+                && other instanceof Vector.Longs others
+                && ones.form() == others.form()
+                && ones.nulls() == null
+                && others.nulls() == null;
+    }
+
+    static long[] longsOf(Vector column) {
+        return ((Vector.Longs) column).values();
+    }
+}

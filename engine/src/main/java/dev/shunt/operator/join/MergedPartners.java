@@ -1,0 +1,123 @@
+package dev.shunt.operator.join;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Positions;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.work.WorkContext;
+import java.util.List;
+
+/**
+ * Gives one side's rows for one batch of ascending keys after another, by reading the side in order. It holds one batch. It seeks
+ * backwards if a key's rows are wanted again, and forwards if the keys lie far apart.
+ */
+final class MergedPartners implements PartnerCursor {
+    private final JoinSide side;
+    private final StoreRows stored;
+    private final WorkContext work;
+
+    private Keys keys;
+    private WeightedBatch keyRows;
+
+    /** The first key that may have rows still to come. */
+    private int nextKey;
+
+    private BatchCursor cursor;
+
+    /** Holds that cursor's memory, as it may be let go before its end. */
+    private WorkContext reading;
+
+    /** The batch in hand, or null, and the keys that it had before the side's filter. */
+    private WeightedBatch rows;
+
+    private WeightedBatch storedKeys;
+
+    /** The keys of the last batch that was let go since the last seek, or null. */
+    private WeightedBatch passedKeys;
+
+    /** How many rows were read in vain since a key was last reached. */
+    private int skipped;
+
+    private boolean exhausted;
+
+    MergedPartners(JoinSide side, StoreRows stored, WorkContext work) {
+        this.side = side;
+        this.stored = stored;
+        this.work = work;
+    }
+
+    /** No key may be less than the last one of the call before. */
+    PartnerCursor of(Keys wanted) {
+        keys = wanted;
+        keyRows = KeyMerge.rowsOf(wanted);
+        nextKey = 0;
+        if (cursor == null || (passedKeys != null && compareLast(passedKeys, 0) >= 0)) {
+            seek();
+        }
+        return this;
+    }
+
+    /** Whether the side has no row for the last key that was asked for, nor for any greater one. */
+    boolean isExhausted() {
+        return exhausted;
+    }
+
+    @Override
+    public KeyedRows next() {
+        if (nextKey == keys.size()) {
+            return null;
+        }
+        if (rows == null) {
+            WeightedBatch batch = cursor.next();
+            if (batch == null) {
+                cursor = BatchCursor.NONE;
+                exhausted = passedKeys == null || compareLast(passedKeys, keys.size() - 1) < 0;
+                return null;
+            }
+            if (batch.size() == 0) {
+                return KeyedRows.EMPTY;
+            }
+            storedKeys = side.keysOfStored(batch);
+            rows = side.project(batch, work);
+        }
+        var found = new KeyedRows(rows, KeyMerge.find(rows, keys));
+        advance();
+        return found;
+    }
+
+    void release() {
+        if (reading != null) {
+            reading.close();
+        }
+    }
+
+    private void advance() {
+        int reached = Positions.first(nextKey, keys.size(), key -> compareLast(storedKeys, key) <= 0);
+        boolean inVain = reached == nextKey && compareLast(storedKeys, nextKey) < 0;
+        skipped = inVain ? skipped + storedKeys.size() : 0;
+        nextKey = reached;
+        if (reached < keys.size()) {
+            passedKeys = storedKeys;
+            rows = null;
+            if (skipped >= work.sizes().batchRows() / 4 && inVain) {
+                seek();
+            }
+        }
+    }
+
+    private int compareLast(WeightedBatch batch, int key) {
+        return side.keyOrder.compare(side.keyWidth, batch, batch.size() - 1, keyRows, key);
+    }
+
+    private void seek() {
+        PositionRange rest = PositionRange.ALL.from(side.keyOrder.position(keyRows, nextKey));
+        release();
+        reading = work.child(work.toString(), Long.MAX_VALUE);
+        cursor = stored.read(List.of(rest), side.storedColumns, reading);
+        rows = null;
+        passedKeys = null;
+        skipped = 0;
+    }
+}
