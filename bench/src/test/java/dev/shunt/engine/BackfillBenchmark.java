@@ -1,5 +1,8 @@
 package dev.shunt.engine;
 
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.RigStorage;
 import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
@@ -245,7 +248,7 @@ final class BackfillBenchmark {
             long key = stored(table, anyKey(table));
             int shard = EngineRig.delete(store, key).shard(SHARDS);
             try (RowCursor rows =
-                    FlowReader.open(shards.get(shard), new ShardId(shard), _ -> store, flow, List.of(key))) {
+                    new FlowReader(shards.get(shard), new ShardId(shard), _ -> store, flow, _ -> {}).within(List.of(key))) {
                 while (rows.next() != null) {
                     // Only the time matters.
                 }

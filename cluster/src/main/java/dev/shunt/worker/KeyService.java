@@ -1,5 +1,7 @@
 package dev.shunt.worker;
 
+import dev.shunt.trace.Space;
+import dev.shunt.operator.table.TableOperator;
 import dev.shunt.engine.table.TableReader;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.transport.Transport;
@@ -24,12 +26,11 @@ record KeyService(EpochStates epochs, Executor threads) {
                 .boxed()
                 .collect(Collectors.groupingBy(place -> keys.get(place).shard()))
                 .forEach((shard, places) -> {
-                    byte[][] rows = new TableReader(request.table(), state.of(shard))
-                            .getAll(places.stream()
+                    boolean[] found = new TableOperator(request.table()).has(state.of(shard).traces(Space.of(request.table().id())), places.stream()
                                     .map(place -> keys.get(place).bytes())
                                     .toList());
-                    for (int i = 0; i < rows.length; i++) {
-                        present[places.get(i)] = rows[i] != null;
+                    for (int i = 0; i < found.length; i++) {
+                        present[places.get(i)] = found[i];
                     }
                 });
         return present;

@@ -1,100 +1,132 @@
 package dev.shunt.engine;
 
+import dev.shunt.batch.BatchCursor;
+import java.util.BitSet;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expressions;
 import dev.shunt.dataflow.Flow;
+import java.util.Iterator;
+import dev.shunt.value.KeyCodec;
+import java.util.List;
+import java.util.function.LongConsumer;
+import dev.shunt.operator.Operators;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.value.RowCursor;
+import dev.shunt.operator.Sequence;
+import dev.shunt.topology.ShardId;
 import dev.shunt.dataflow.Source;
+import dev.shunt.trace.Space;
+import dev.shunt.storage.StateReader;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.join.Join;
-import dev.shunt.engine.row.Projection;
-import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.StoreReader;
-import dev.shunt.storage.StateReader;
-import dev.shunt.topology.ShardId;
-import dev.shunt.value.KeyCodec;
-import dev.shunt.value.RowCursor;
+import dev.shunt.operator.StoreRows;
 import dev.shunt.value.Supervision;
-import java.util.List;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.work.WorkContext;
 import java.util.function.Function;
+/** Reads one shard's part of a flow, in bounded memory. */
+public final class FlowReader {
+    private final StoreRows source;
+    private final LongConsumer memory;
+    private final Evaluator filter;
+    private final Evaluator copies;
+    private final Evaluator[] columns;
+    private final BitSet inputs = new BitSet();
+    private final int[] inputsOfFilter;
+    private final int[] otherInputs;
 
-/** Streams one shard's part of a flow, in bounded memory. */
-public final class FlowReader implements RowCursor {
-    private final Projection projection;
-
-    /** Null for the unit source, which has nothing to scan. */
-    private final RowScan scan;
-
-    /** Null unless the scan must stop short of its own end. */
-    private KeyRange range;
-
-    private Object[] row;
-    private long copiesLeft;
-    private boolean ended;
-
-    private FlowReader(Projection projection, RowScan scan) {
-        this.projection = projection;
-        this.scan = scan;
-        this.ended = scan == null;
+    /** @param memory is told of each number of bytes that the read takes, and may throw; and of its negative when they are given back */
+    public FlowReader(StateReader state, ShardId shard, Function<StoreId, Store> stores, Flow flow, LongConsumer memory) {
+        this.memory = memory;
+        filter = Evaluator.lenient(flow.filter());
+        copies = Evaluator.lenient(flow.copies());
+        columns = flow.columns().stream().map(Evaluator::lenient).toArray(Evaluator[]::new);
+        flow.expressions().forEach(expression -> inputs.or(Expressions.columns(expression)));
+        BitSet tested = Expressions.columns(flow.filter());
+        inputsOfFilter = tested.stream().toArray();
+        otherInputs = inputs.stream().filter(column -> !tested.get(column)).toArray();
+        source = flow.source() instanceof Source.Unit && shard.number() > 0
+                ? StoreRows.NONE
+                : Operators.of(flow.source(), stores)
+                        .narrowedTo(inputs)
+                        .rows(id -> Operators.of(stores.apply(id)).rows(state.traces(Space.of(id))));
     }
 
     /** {@code keyPrefix} has values of the first key columns of the flow's store, or of its join's key. */
-    public static RowCursor open(
-            StateReader state, ShardId shard, Function<StoreId, Store> stores, Flow flow, List<Object> keyPrefix) {
-        Projection projection = Projection.of(flow);
-        RowScan.Range range = RowScan.Range.within(KeyCodec.encode(keyPrefix));
-        return switch (flow.source()) {
-            case Source.Unit _ -> {
-                FlowReader reader = new FlowReader(projection, null);
-                reader.take(new Object[0], shard.number() == 0 ? 1 : 0);
-                yield reader;
-            }
-            case Source.Stored(StoreId id) ->
-                new FlowReader(
-                        projection,
-                        StoreReader.of(stores.apply(id), projection.inputs()).scan(state, range));
-            case Source.FedValues _ -> throw new IllegalArgumentException("Only an input can take " + flow.source());
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
-            case Source.Joined joined -> new FlowReader(projection, new Join(joined, stores).scan(state, range));
-        };
+    public RowCursor within(List<Object> keyPrefix) {
+        return read(PositionRange.within(KeyCodec.encode(keyPrefix)));
     }
 
-    /** Reads ranges of a flow whose source is this table or these groups, each in the order of its keys. */
-    public static Function<KeyRange, RowCursor> byRange(StateReader state, Store store, Flow flow) {
-        Projection projection = Projection.of(flow);
-        StoreReader rows = StoreReader.of(store, projection.inputs());
-        return range -> {
-            var reader =
-                    new FlowReader(projection, rows.scan(state, RowScan.Range.within(range.prefix(), range.from())));
-            reader.range = range;
-            return reader;
-        };
+    /** The rows of a table or of groups come in the order of their keys. */
+    public RowCursor read(PositionRange range) {
+        return new Rows(range);
     }
 
-    @Override
-    public Object[] next() {
-        Supervision.check();
-        while (copiesLeft <= 0) {
-            Supervision.nextRow();
-            ended = ended || !scan.next() || (range != null && range.endsBefore(scan.position()));
-            if (ended) {
-                return null;
-            }
-            take(scan.row(), scan.count());
+    /** Short ranges of a table or groups that together are this one, the last first. */
+    public Iterator<PositionRange> descending(PositionRange range, int keyWidth) {
+        return new DescendingRanges(source, keyWidth, range, WorkContext.ofQuery(memory));
+    }
+
+    /** A row's columns are computed only when it is asked for, as they may be long, and the reader may want just a few rows. */
+    private final class Rows implements RowCursor {
+        private final WorkContext work = WorkContext.ofQuery(memory);
+        private final Object[] input = new Object[inputs.length()];
+        private BatchCursor batches;
+        private WeightedBatch batch = WeightedBatch.EMPTY;
+        private int place;
+        private Object[] row;
+        private long copiesLeft;
+
+        Rows(PositionRange range) {
+            batches = Sequence.of(List.of(range), only -> source.read(List.of(only), inputs, work));
         }
-        copiesLeft--;
-        return row;
-    }
 
-    private void take(Object[] source, long count) {
-        copiesLeft = Math.multiplyExact(projection.weight(source), count);
-        row = copiesLeft > 0 ? projection.project(source) : null;
-    }
+        @Override
+        public Object[] next() {
+            Supervision.check();
+            while (copiesLeft <= 0) {
+                Supervision.nextRow();
+                if (batch == null) {
+                    return null;
+                }
+                if (place < batch.size()) {
+                    take(place++);
+                } else {
+                    batch = batches.next();
+                    place = 0;
+                }
+            }
+            copiesLeft--;
+            return row;
+        }
 
-    @Override
-    public void close() {
-        ended = true;
-        copiesLeft = 0;
-        if (scan != null) {
-            scan.close();
+        private void take(int index) {
+            load(inputsOfFilter, index);
+            if (!filter.test(input)) {
+                return;
+            }
+            load(otherInputs, index);
+            copiesLeft = copies.evaluate(input) instanceof Long times ? Math.multiplyExact(times, batch.weights()[index]) : 0;
+            if (copiesLeft > 0) {
+                row = new Object[columns.length];
+                for (int column = 0; column < row.length; column++) {
+                    row[column] = Evaluator.valueOf(columns[column], input);
+                }
+            }
+        }
+
+        private void load(int[] wanted, int index) {
+            for (int column : wanted) {
+                input[column] = batch.get(column, index);
+            }
+        }
+
+        @Override
+        public void close() {
+            batches = null;
+            batch = null;
+            copiesLeft = 0;
+            work.close();
         }
     }
 }

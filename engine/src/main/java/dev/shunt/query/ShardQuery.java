@@ -1,12 +1,13 @@
 package dev.shunt.query;
 
+import dev.shunt.batch.PositionRange;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.DescendingRanges;
+
 import dev.shunt.engine.FlowReader;
-import dev.shunt.engine.KeyRange;
+
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.scan.ScanOrder;
@@ -32,17 +33,19 @@ public final class ShardQuery {
         MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
-        RowCursor rows = ScanOrder.of(flow, stores)
+        var reader = new FlowReader(state, shard, stores, flow, bytes -> {
+if (bytes > 0) { memory.take(bytes, "a scan"); } else { memory.giveBack(-bytes); }
+});
+RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
-                    Function<KeyRange, RowCursor> reader = FlowReader.byRange(state, keys.store(), flow);
-                    KeyRange range = keys.range(keyPrefix);
+                    PositionRange range = keys.range(keyPrefix);
                     return descending
                             ? new ChainedCursor<>(
-                                    new DescendingRanges(state, keys.store(), range),
-                                    part -> Cursors.reversed(reader.apply(part), memory))
-                            : reader.apply(range);
+                                    reader.descending(range, keys.store().keyColumns().size()),
+                                    part -> Cursors.reversed(reader.read(part), memory))
+                            : reader.read(range);
                 })
-                .orElseGet(() -> FlowReader.open(state, shard, stores, flow, keyPrefix));
+                .orElseGet(() -> reader.within(keyPrefix));
         return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), memory))
                 .orElse(rows);
     }

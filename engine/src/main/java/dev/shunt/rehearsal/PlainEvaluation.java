@@ -1,5 +1,6 @@
 package dev.shunt.rehearsal;
 
+import dev.shunt.expression.Evaluator;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.CommitPoint;
@@ -106,12 +107,12 @@ final class PlainEvaluation implements Snapshot {
 
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        Projection projection = Projection.of(flow);
+        Evaluator filter = Evaluator.lenient(flow.filter());
+List<Evaluator> columns = flow.columns().stream().map(Evaluator::lenient).toList();
         Iterator<Object[]> rows = contents
                 .get(((Source.Stored) flow.source()).store().number())
                 .stream()
-                .filter(row -> projection.weight(row) > 0)
-                .map(projection::project)
+                .filter(filter::test).map(row -> columns.stream().map(column -> column.evaluate(row)).toArray())
                 .iterator();
         return new RowCursor() {
             @Override

@@ -93,7 +93,7 @@ final class Sandbox implements AutoCloseable {
         var rows = new ArrayList<Object[]>();
         for (Flow flow : readable.flows()) {
             states.forEach((shard, state) ->
-                    rows.addAll(PlainEvaluation.rowsOf(FlowReader.open(state, shard, stores::get, flow, List.of()))));
+                    rows.addAll(PlainEvaluation.rowsOf(new FlowReader(state, shard, stores::get, flow, _ -> {}).within(List.of()))));
         }
         return Optional.of(rows);
     }

@@ -1,5 +1,6 @@
 package dev.shunt.operator.group;
 
+import dev.shunt.operator.Projected;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Totals;
@@ -99,7 +100,7 @@ final class GroupColumns {
     boolean fetch(Part part, Trace trace, Keys keys, Vector[] into) {
         BitSet stored = storedColumns(part);
         KeyedCursor found =
-                part.isTotals() ? trace.lookup(keys, stored, work) : trace.lookupFirst(keys, 1, stored, work);
+                part.isTotals() ? trace.lookup(keys, stored, work) : Projected.ofKeyed(trace.lookupFirst(keys, 1, stored, work), rows -> rows);
         var absent = new Vector[trace.shape().width()];
         for (int column = stored.nextSetBit(0); column >= 0; column = stored.nextSetBit(column + 1)) {
             absent[column] = part.isTotals() ? Totals.ZEROS : NULLS;

@@ -45,7 +45,13 @@ final class TableRows implements StoreRows {
         return Projected.ofKeyed(stored.lookup(keys, columnsOf(columns), work), this::slotsOf);
     }
 
-    /** All rows, and the deletions too. */
+    @Override
+public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) { return stored.split(range, keyWidth, rows, work); }
+
+@Override
+public long storedRows() { return stored.storedRows(); }
+
+/** All rows, and the deletions too. */
     BatchCursor withTombstones(BitSet slots, WorkContext work) {
         BatchCursor all = stored.withTombstones(columnsOf(slots), work);
         return () -> {

@@ -1,12 +1,13 @@
 package dev.shunt.query.scan;
 
+import dev.shunt.batch.PositionRange;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.KeyRange;
+
 import dev.shunt.engine.row.Keys;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
@@ -85,9 +86,8 @@ public final class ScanOrder {
     }
 
     /** No row outside it passes the flow's filter, by what that says of the first key column after the prefix. */
-    public KeyRange range(List<Object> keyPrefix) {
-        byte[] prefix = KeyCodec.encode(keyPrefix);
-        var range = new KeyRange(prefix, prefix, null);
+    public PositionRange range(List<Object> keyPrefix) {
+        PositionRange range = PositionRange.within(KeyCodec.encode(keyPrefix));
         for (Expression conjunct : Expressions.conjuncts(flow.filter())) {
             if (conjunct instanceof Expression.Call call && call.function().comparison()) {
                 range = narrowed(range, keyPrefix, call);
@@ -96,7 +96,7 @@ public final class ScanOrder {
         return range;
     }
 
-    private KeyRange narrowed(KeyRange range, List<Object> keyPrefix, Expression.Call comparison) {
+    private PositionRange narrowed(PositionRange range, List<Object> keyPrefix, Expression.Call comparison) {
         boolean mirrored = comparison.argument(0) instanceof Expression.Constant;
         Optional<Object> bound = comparison.argument(mirrored ? 0 : 1) instanceof Expression.Constant constant
                 ? orderedPart(comparison.argument(mirrored ? 1 : 0))
@@ -113,14 +113,20 @@ public final class ScanOrder {
         boolean upper = (operator == Function.LESS || operator == Function.LESS_OR_EQUAL) != mirrored;
         boolean strict = operator == Function.LESS || operator == Function.GREATER;
         // No value's first byte is the greatest, so what lies beyond it still has the prefix.
-        byte[] edge = upper == strict ? at : Keys.beyond(at);
+        byte[] edge = upper == strict ? at : beyond(at);
         if (upper) {
-            return range.endsBefore(edge) ? range : new KeyRange(range.prefix(), range.from(), edge);
+            return range.end().length > 0 && Arrays.compareUnsigned(edge, range.end()) >= 0 ? range : range.before(edge);
         }
-        return Arrays.compareUnsigned(edge, range.from()) > 0
-                ? new KeyRange(range.prefix(), edge, range.until())
-                : range;
-    }
+        return Arrays.compareUnsigned(edge, range.start()) > 0 ? range.from(edge) : range; }
+
+/** The least key beyond all those that start with this one. */
+private static byte[] beyond(byte[] key) {
+int last = key.length - 1;
+while (key[last] == -1) { last--; }
+byte[] next = Arrays.copyOf(key, last + 1);
+next[last]++;
+return next;
+}
 
     private Optional<KeyPrefixes.KeyPart> orderedPart(Expression expression) {
         return KeyPrefixes.keyPartOf(expression, store)
