@@ -1,11 +1,12 @@
 package dev.shunt.engine;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.work.WorkContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+
 /** Cuts a range of a store into short ones, the last first, as stores can only be scanned forwards. It cuts only the part that is next. */
 final class DescendingRanges implements Iterator<PositionRange> {
     private static final int PARTS = 16;

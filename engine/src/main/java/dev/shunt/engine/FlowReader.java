@@ -1,29 +1,30 @@
 package dev.shunt.engine;
 
 import dev.shunt.batch.BatchCursor;
-import java.util.BitSet;
-import dev.shunt.expression.Evaluator;
-import dev.shunt.expression.Expressions;
-import dev.shunt.dataflow.Flow;
-import java.util.Iterator;
-import dev.shunt.value.KeyCodec;
-import java.util.List;
-import java.util.function.LongConsumer;
-import dev.shunt.operator.Operators;
 import dev.shunt.batch.PositionRange;
-import dev.shunt.value.RowCursor;
-import dev.shunt.operator.Sequence;
-import dev.shunt.topology.ShardId;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
-import dev.shunt.trace.Space;
-import dev.shunt.storage.StateReader;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expressions;
+import dev.shunt.operator.Operators;
+import dev.shunt.operator.Sequence;
 import dev.shunt.operator.StoreRows;
+import dev.shunt.storage.StateReader;
+import dev.shunt.topology.ShardId;
+import dev.shunt.trace.Space;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.Supervision;
-import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+
 /** Reads one shard's part of a flow, in bounded memory. */
 public final class FlowReader {
     private final StoreRows source;
@@ -36,7 +37,8 @@ public final class FlowReader {
     private final int[] otherInputs;
 
     /** @param memory is told of each number of bytes that the read takes, and may throw; and of its negative when they are given back */
-    public FlowReader(StateReader state, ShardId shard, Function<StoreId, Store> stores, Flow flow, LongConsumer memory) {
+    public FlowReader(
+            StateReader state, ShardId shard, Function<StoreId, Store> stores, Flow flow, LongConsumer memory) {
         this.memory = memory;
         filter = Evaluator.lenient(flow.filter());
         copies = Evaluator.lenient(flow.copies());
@@ -106,7 +108,9 @@ public final class FlowReader {
                 return;
             }
             load(otherInputs, index);
-            copiesLeft = copies.evaluate(input) instanceof Long times ? Math.multiplyExact(times, batch.weights()[index]) : 0;
+            copiesLeft = copies.evaluate(input) instanceof Long times
+                    ? Math.multiplyExact(times, batch.weights()[index])
+                    : 0;
             if (copiesLeft > 0) {
                 row = new Object[columns.length];
                 for (int column = 0; column < row.length; column++) {

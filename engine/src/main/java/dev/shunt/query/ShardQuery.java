@@ -5,9 +5,7 @@ import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-
 import dev.shunt.engine.FlowReader;
-
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.scan.ScanOrder;
@@ -34,14 +32,19 @@ public final class ShardQuery {
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
         var reader = new FlowReader(state, shard, stores, flow, bytes -> {
-if (bytes > 0) { memory.take(bytes, "a scan"); } else { memory.giveBack(-bytes); }
-});
-RowCursor rows = ScanOrder.of(flow, stores)
+            if (bytes > 0) {
+                memory.take(bytes, "a scan");
+            } else {
+                memory.giveBack(-bytes);
+            }
+        });
+        RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
                     PositionRange range = keys.range(keyPrefix);
                     return descending
                             ? new ChainedCursor<>(
-                                    reader.descending(range, keys.store().keyColumns().size()),
+                                    reader.descending(
+                                            range, keys.store().keyColumns().size()),
                                     part -> Cursors.reversed(reader.read(part), memory))
                             : reader.read(range);
                 })

@@ -1,6 +1,5 @@
 package dev.shunt.rehearsal;
 
-import dev.shunt.expression.Evaluator;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.CommitPoint;
@@ -13,7 +12,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.row.Projection;
+import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.inspect.Definitions;
@@ -108,11 +107,13 @@ final class PlainEvaluation implements Snapshot {
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         Evaluator filter = Evaluator.lenient(flow.filter());
-List<Evaluator> columns = flow.columns().stream().map(Evaluator::lenient).toList();
+        List<Evaluator> columns =
+                flow.columns().stream().map(Evaluator::lenient).toList();
         Iterator<Object[]> rows = contents
                 .get(((Source.Stored) flow.source()).store().number())
                 .stream()
-                .filter(filter::test).map(row -> columns.stream().map(column -> column.evaluate(row)).toArray())
+                .filter(filter::test)
+                .map(row -> columns.stream().map(column -> column.evaluate(row)).toArray())
                 .iterator();
         return new RowCursor() {
             @Override

@@ -92,8 +92,8 @@ final class Sandbox implements AutoCloseable {
         }
         var rows = new ArrayList<Object[]>();
         for (Flow flow : readable.flows()) {
-            states.forEach((shard, state) ->
-                    rows.addAll(PlainEvaluation.rowsOf(new FlowReader(state, shard, stores::get, flow, _ -> {}).within(List.of()))));
+            states.forEach((shard, state) -> rows.addAll(PlainEvaluation.rowsOf(
+                    new FlowReader(state, shard, stores::get, flow, _ -> {}).within(List.of()))));
         }
         return Optional.of(rows);
     }

@@ -1,10 +1,10 @@
 package dev.shunt.work;
 
-import java.util.function.LongConsumer;
 import dev.shunt.batch.Sizes;
 import dev.shunt.value.Supervision;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -28,12 +28,12 @@ public final class WorkContext implements AutoCloseable {
     private volatile boolean cancelled;
     private boolean closed;
 
-/** Null unless the tree is that of a query. */
-private LongConsumer lender;
+    /** Null unless the tree is that of a query. */
+    private LongConsumer lender;
 
     private WorkContext(WorkContext parent, String name, long mostBytes, Sizes sizes, WorkMonitor monitor) {
         this.monitor = monitor;
-this.lender = parent == null ? null : parent.lender;
+        this.lender = parent == null ? null : parent.lender;
         this.parent = parent;
         this.name = name;
         this.mostBytes = mostBytes;
@@ -46,17 +46,17 @@ this.lender = parent == null ? null : parent.lender;
     }
 
     /**
- * For a query, which has its own memory, and whose supervisor also watches the expressions.
- *
- * @param lender is told of each number of bytes that is taken, and may throw; and of its negative when they are given back
- */
-public static WorkContext ofQuery(LongConsumer lender) {
-var query = new WorkContext(null, "a query", Long.MAX_VALUE, Sizes.STANDARD, WorkMonitor.NONE);
-query.lender = lender;
-return query;
-}
+     * For a query, which has its own memory, and whose supervisor also watches the expressions.
+     *
+     * @param lender is told of each number of bytes that is taken, and may throw; and of its negative when they are given back
+     */
+    public static WorkContext ofQuery(LongConsumer lender) {
+        var query = new WorkContext(null, "a query", Long.MAX_VALUE, Sizes.STANDARD, WorkMonitor.NONE);
+        query.lender = lender;
+        return query;
+    }
 
-/** @param work what it is for, as an error would name it: "the backfill of store 7" */
+    /** @param work what it is for, as an error would name it: "the backfill of store 7" */
     public WorkContext child(String work, long limit) {
         return child(work, limit, monitor);
     }
@@ -137,8 +137,10 @@ return query;
 
     /** Evaluates expressions. Functions that make long values reserve them here first, until this returns. */
     public <T> T evaluate(Supplier<T> expressions) {
-        if (lender != null) { return expressions.get(); }
-Reservation ofRow = newReservation();
+        if (lender != null) {
+            return expressions.get();
+        }
+        Reservation ofRow = newReservation();
         try (Reservation ofBatch = newReservation()) {
             return Supervision.call(new Evaluation(ofRow, ofBatch), expressions);
         }
@@ -158,7 +160,9 @@ Reservation ofRow = newReservation();
     private void add(long more) {
         for (WorkContext each = this; each != null && !each.closed; each = each.parent) {
             each.bytes.addAndGet(more);
-if (lender != null && each.parent == null && more < 0) { lender.accept(more); }
+            if (lender != null && each.parent == null && more < 0) {
+                lender.accept(more);
+            }
         }
     }
 
@@ -172,8 +176,12 @@ if (lender != null && each.parent == null && more < 0) { lender.accept(more); }
                 checkNotCancelled();
                 for (WorkContext each = this; each != null; each = each.parent) {
                     if (more > each.mostBytes - each.bytes.get()) {
-                        return each; } }
-if (lender != null) { lender.accept(more); }
+                        return each;
+                    }
+                }
+                if (lender != null) {
+                    lender.accept(more);
+                }
             }
             add(more);
             return null;

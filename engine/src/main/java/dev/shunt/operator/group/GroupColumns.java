@@ -1,10 +1,10 @@
 package dev.shunt.operator.group;
 
-import dev.shunt.operator.Projected;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Totals;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.operator.Projected;
 import dev.shunt.operator.group.GroupParts.Part;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.vector.Vector;
@@ -99,8 +99,9 @@ final class GroupColumns {
     /** The same for one trace. A key that it lacks gets totals of 0, or NULL. */
     boolean fetch(Part part, Trace trace, Keys keys, Vector[] into) {
         BitSet stored = storedColumns(part);
-        KeyedCursor found =
-                part.isTotals() ? trace.lookup(keys, stored, work) : Projected.ofKeyed(trace.lookupFirst(keys, 1, stored, work), rows -> rows);
+        KeyedCursor found = part.isTotals()
+                ? trace.lookup(keys, stored, work)
+                : Projected.ofKeyed(trace.lookupFirst(keys, 1, stored, work), rows -> rows);
         var absent = new Vector[trace.shape().width()];
         for (int column = stored.nextSetBit(0); column >= 0; column = stored.nextSetBit(column + 1)) {
             absent[column] = part.isTotals() ? Totals.ZEROS : NULLS;

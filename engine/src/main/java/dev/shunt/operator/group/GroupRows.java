@@ -44,12 +44,16 @@ final class GroupRows implements StoreRows {
     }
 
     @Override
-public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) { return state.get(counts.name()).split(range, keyWidth, rows, work); }
+    public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+        return state.get(counts.name()).split(range, keyWidth, rows, work);
+    }
 
-@Override
-public long storedRows() { return state.get(counts.name()).storedRows(); }
+    @Override
+    public long storedRows() {
+        return state.get(counts.name()).storedRows();
+    }
 
-private BatchCursor completed(BatchCursor stored, GroupColumns columns) {
+    private BatchCursor completed(BatchCursor stored, GroupColumns columns) {
         return stored.flatMap(groups -> new Halving(groups, groups.size(), some -> complete(some, columns)));
     }
 

@@ -109,16 +109,22 @@ public final class IndexOperator implements StoreOperator {
         }
 
         @Override
-public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) { return part.split(range, keyWidth, rows, work); }
+        public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+            return part.split(range, keyWidth, rows, work);
+        }
 
-@Override
-public long storedRows() { return part.storedRows(); }
+        @Override
+        public long storedRows() {
+            return part.storedRows();
+        }
 
-@Override
-public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
-return Projected.ofKeyed(part.lookupFirst(keys, limit, columns, work), rows -> rows); }
+        @Override
+        public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
+            return Projected.ofKeyed(part.lookupFirst(keys, limit, columns, work), rows -> rows);
+        }
 
-@Override public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
+        @Override
+        public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
             return Projected.ofKeyed(part.lookup(keys, columns, work), rows -> rows);
         }
     }

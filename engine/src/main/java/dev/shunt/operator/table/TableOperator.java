@@ -1,9 +1,9 @@
 package dev.shunt.operator.table;
 
-import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
+import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
@@ -93,20 +93,25 @@ public final class TableOperator implements StoreOperator {
     }
 
     /** Whether each of these keys, from {@link KeyCodec}, has a row. */
-public boolean[] has(Map<String, Trace> state, List<byte[]> encodedKeys) {
-    Keys keys = Keys.of(WrittenRows.decodeKeys(encodedKeys, table.keyColumns().size()), encodedKeys.size());
-    var hasRow = new boolean[keys.size()];
-    KeyedCursor found = rows(state).lookup(keys, new BitSet(), WorkContext.ofQuery(_ -> {}));
-    for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
-        for (int row = 0; row < rows.size(); row++) { hasRow[found.keyIndexes()[row]] = true; }
+    public boolean[] has(Map<String, Trace> state, List<byte[]> encodedKeys) {
+        Keys keys =
+                Keys.of(WrittenRows.decodeKeys(encodedKeys, table.keyColumns().size()), encodedKeys.size());
+        var hasRow = new boolean[keys.size()];
+        KeyedCursor found = rows(state).lookup(keys, new BitSet(), WorkContext.ofQuery(_ -> {}));
+        for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
+            for (int row = 0; row < rows.size(); row++) {
+                hasRow[found.keyIndexes()[row]] = true;
+            }
+        }
+        var present = new boolean[encodedKeys.size()];
+        for (int place = 0; place < present.length; place++) {
+            present[place] = hasRow[keys.keyOfRow()[place]];
+        }
+        return present;
     }
-    var present = new boolean[encodedKeys.size()];
-    for (int place = 0; place < present.length; place++) { present[place] = hasRow[keys.keyOfRow()[place]]; }
-    return present;
-}
 
-@Override
-public StoreRows rows(Map<String, Trace> state) {
+    @Override
+    public StoreRows rows(Map<String, Trace> state) {
         Trace rows = state.get(PART);
         return rows == null ? StoreRows.NONE : new TableRows(table, rows);
     }

@@ -46,12 +46,16 @@ final class TableRows implements StoreRows {
     }
 
     @Override
-public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) { return stored.split(range, keyWidth, rows, work); }
+    public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+        return stored.split(range, keyWidth, rows, work);
+    }
 
-@Override
-public long storedRows() { return stored.storedRows(); }
+    @Override
+    public long storedRows() {
+        return stored.storedRows();
+    }
 
-/** All rows, and the deletions too. */
+    /** All rows, and the deletions too. */
     BatchCursor withTombstones(BitSet slots, WorkContext work) {
         BatchCursor all = stored.withTombstones(columnsOf(slots), work);
         return () -> {

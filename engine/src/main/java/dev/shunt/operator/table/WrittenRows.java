@@ -40,16 +40,18 @@ final class WrittenRows {
     }
 
     static Vector[] decodeKeys(List<byte[]> keys, int keyWidth) {
-var parts = new VectorBuilder[keyWidth];
-Arrays.setAll(parts, _ -> new VectorBuilder(keys.size()));
-for (byte[] key : keys) {
-var in = new ByteReader(key);
-for (VectorBuilder part : parts) { part.add(KeyCodec.read(in)); }
-}
-return Arrays.stream(parts).map(VectorBuilder::build).toArray(Vector[]::new);
-}
+        var parts = new VectorBuilder[keyWidth];
+        Arrays.setAll(parts, _ -> new VectorBuilder(keys.size()));
+        for (byte[] key : keys) {
+            var in = new ByteReader(key);
+            for (VectorBuilder part : parts) {
+                part.add(KeyCodec.read(in));
+            }
+        }
+        return Arrays.stream(parts).map(VectorBuilder::build).toArray(Vector[]::new);
+    }
 
-private static int addRow(byte[] row, VectorBuilder[] values) {
+    private static int addRow(byte[] row, VectorBuilder[] values) {
         var in = new ByteReader(row);
         int width = in.readVarInt();
         for (int slot = 0; slot < width; slot++) {

@@ -1,14 +1,12 @@
 package dev.shunt.query.scan;
 
-import dev.shunt.batch.PositionRange;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.batch.PositionRange;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-
-import dev.shunt.engine.row.Keys;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -115,18 +113,23 @@ public final class ScanOrder {
         // No value's first byte is the greatest, so what lies beyond it still has the prefix.
         byte[] edge = upper == strict ? at : beyond(at);
         if (upper) {
-            return range.end().length > 0 && Arrays.compareUnsigned(edge, range.end()) >= 0 ? range : range.before(edge);
+            return range.end().length > 0 && Arrays.compareUnsigned(edge, range.end()) >= 0
+                    ? range
+                    : range.before(edge);
         }
-        return Arrays.compareUnsigned(edge, range.start()) > 0 ? range.from(edge) : range; }
+        return Arrays.compareUnsigned(edge, range.start()) > 0 ? range.from(edge) : range;
+    }
 
-/** The least key beyond all those that start with this one. */
-private static byte[] beyond(byte[] key) {
-int last = key.length - 1;
-while (key[last] == -1) { last--; }
-byte[] next = Arrays.copyOf(key, last + 1);
-next[last]++;
-return next;
-}
+    /** The least key beyond all those that start with this one. */
+    private static byte[] beyond(byte[] key) {
+        int last = key.length - 1;
+        while (key[last] == -1) {
+            last--;
+        }
+        byte[] next = Arrays.copyOf(key, last + 1);
+        next[last]++;
+        return next;
+    }
 
     private Optional<KeyPrefixes.KeyPart> orderedPart(Expression expression) {
         return KeyPrefixes.keyPartOf(expression, store)
