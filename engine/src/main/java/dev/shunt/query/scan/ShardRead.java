@@ -182,7 +182,7 @@ public final class ShardRead implements RowCursor {
                             : "lookups by key: " + prefixes.size();
                     boolean bounded = ScanOrder.of(flow, snapshot::store).stream()
                             .flatMap(keys -> prefixes.stream().limit(1).map(keys::range))
-                            .anyMatch(range -> range.until() != null || range.from().length > range.prefix().length);
+                            .anyMatch(range -> range.end().length > 0 || range.start().length > range.prefix().length);
                     return (bounded ? "a range of keys" : how)
                             + (flow.source() instanceof Source.Joined ? ", of a join that is computed on read" : "");
                 })
