@@ -1,8 +1,5 @@
 package dev.shunt.engine;
 
-import dev.shunt.engine.EpochOutcome;
-import dev.shunt.engine.FlowReader;
-import dev.shunt.engine.RigStorage;
 import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
@@ -157,7 +154,7 @@ final class BackfillBenchmark {
 
     private EpochOutcome epoch(Dataflow dataflow, List<RowChange> changes, long piece) {
         EpochOutcome outcome =
-                rig.epoch(dataflow, changes, new BuildOrder(rig.status(), Integer.MAX_VALUE, piece, Map.of()));
+                rig.epoch(dataflow, changes, BuildOrder.scanning(rig.status(), piece == 0 ? 0 : Integer.MAX_VALUE));
         if (++epochs % 8 == 0) {
             storage.checkpoint();
         }
@@ -247,8 +244,8 @@ final class BackfillBenchmark {
         for (int read = 0; read < POINT_READS; read++) {
             long key = stored(table, anyKey(table));
             int shard = EngineRig.delete(store, key).shard(SHARDS);
-            try (RowCursor rows =
-                    new FlowReader(shards.get(shard), new ShardId(shard), _ -> store, flow, _ -> {}).within(List.of(key))) {
+            try (RowCursor rows = new FlowReader(shards.get(shard), new ShardId(shard), _ -> store, flow, _ -> {})
+                    .within(List.of(key))) {
                 while (rows.next() != null) {
                     // Only the time matters.
                 }

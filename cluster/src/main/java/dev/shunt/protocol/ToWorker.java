@@ -52,7 +52,9 @@ public interface ToWorker {
 
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
-    Endpoint<PollBuilds, BuildStatus> POLL_BUILDS = new Endpoint<>("poll-builds", PollBuilds.class, BuildStatus.class);
+    Endpoint<GrantScans, Void> GRANT_SCANS = new Endpoint<>("grant-scans", GrantScans.class, Void.class);
+    Endpoint<WatchBuilds, BuildStatus> WATCH_BUILDS =
+            new Endpoint<>("watch-builds", WatchBuilds.class, BuildStatus.class);
     /** Answers as soon as the next epoch may start. */
     Endpoint<CutCheckpoint, Void> CUT = new Endpoint<>("cut", CutCheckpoint.class, Void.class);
 
@@ -154,7 +156,7 @@ public interface ToWorker {
         /** Nothing else in it means anything. */
         public static EpochReport of(EpochFailure failure) {
             return new EpochReport(
-                    new EpochOutcome(false, List.of(), Map.of(), Map.of(), 0, 0),
+                    new EpochOutcome(false, List.of(), Map.of(), Map.of(), 0),
                     BuildStatus.UNKNOWN,
                     0,
                     Map.of(),
@@ -189,7 +191,10 @@ public interface ToWorker {
             Map<ShardId, Followers> followers) {}
 
     /** Lets each shard scan so many more rows for its backfills. */
-    record PollBuilds(Fence fence, long generation, ScanGrant scans) {}
+    record GrantScans(Fence fence, long generation, ScanGrant scans) {}
+
+    /** It is answered once more than so many things {@linkplain BuildStatus#waiting wait for an epoch}, or sooner. */
+    record WatchBuilds(Fence fence, long generation, int waiting) {}
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 

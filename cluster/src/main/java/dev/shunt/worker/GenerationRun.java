@@ -148,8 +148,16 @@ final class GenerationRun {
         }
     }
 
-    BuildStatus pollBuilds(ScanGrant scans) {
-        return engine == null ? BuildStatus.UNKNOWN : engine.poll(scans);
+    CompletableFuture<Void> grantScans(ScanGrant scans) {
+        if (engine != null) {
+            engine.poll(scans);
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    CompletableFuture<BuildStatus> watchBuilds(int waiting) {
+        checkNotEnded();
+        return engine == null ? CompletableFuture.completedFuture(BuildStatus.UNKNOWN) : engine.watchBuilds(waiting);
     }
 
     CompletableFuture<EpochReport> run(ToWorker.RunEpoch order) {

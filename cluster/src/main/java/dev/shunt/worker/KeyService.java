@@ -1,9 +1,8 @@
 package dev.shunt.worker;
 
-import dev.shunt.trace.Space;
 import dev.shunt.operator.table.TableOperator;
-import dev.shunt.engine.table.TableReader;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.trace.Space;
 import dev.shunt.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +25,13 @@ record KeyService(EpochStates epochs, Executor threads) {
                 .boxed()
                 .collect(Collectors.groupingBy(place -> keys.get(place).shard()))
                 .forEach((shard, places) -> {
-                    boolean[] found = new TableOperator(request.table()).has(state.of(shard).traces(Space.of(request.table().id())), places.stream()
-                                    .map(place -> keys.get(place).bytes())
-                                    .toList());
+                    boolean[] found = new TableOperator(request.table())
+                            .has(
+                                    state.of(shard)
+                                            .traces(Space.of(request.table().id())),
+                                    places.stream()
+                                            .map(place -> keys.get(place).bytes())
+                                            .toList());
                     for (int i = 0; i < found.length; i++) {
                         present[places.get(i)] = found[i];
                     }

@@ -106,9 +106,13 @@ public final class Worker {
                         run(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
         transport.serve(ToWorker.DISCARD, (_, order) -> loop.submit(() -> discard(order)));
         transport.serve(
-                ToWorker.POLL_BUILDS,
-                (_, order) -> loop.submit(() -> CompletableFuture.completedFuture(
-                        run(order.fence(), order.generation()).pollBuilds(order.scans()))));
+                ToWorker.GRANT_SCANS,
+                (_, order) ->
+                        loop.submit(() -> run(order.fence(), order.generation()).grantScans(order.scans())));
+        transport.serve(
+                ToWorker.WATCH_BUILDS,
+                (_, order) ->
+                        loop.submit(() -> run(order.fence(), order.generation()).watchBuilds(order.waiting())));
         transport.serve(ToWorker.SHUFFLE, (from, rows) -> {
             run.filter(current -> current.generation() == rows.generation())
                     .ifPresent(current -> current.receiveBuilt(from, rows.message()));

@@ -208,8 +208,8 @@ class BufferedWritesTest implements Observer {
                     || order.writes().stream().anyMatch(writes -> writes.rows() > 0);
             running = order;
             var _ = reply.thenAccept(report -> isScanningOrders = ((ToWorker.EpochReport) report)
-                    .builds().ranges().stream()
-                            .flatMap(ranges -> ranges.scanning().stream())
+                    .builds().scans().keySet().stream()
+                            .map(scan -> new BackfillId(scan.store(), scan.fill()))
                             .anyMatch(this::scansOrders));
         }
     }

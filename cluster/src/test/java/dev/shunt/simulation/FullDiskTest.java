@@ -10,7 +10,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.build.DiskSpillFile;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -18,6 +17,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import java.util.List;
@@ -34,7 +34,7 @@ class FullDiskTest {
     private static final StorageException CANNOT_SAVE =
             new StorageException("While appending to file: No space left on device");
     private static final StorageException CANNOT_SPILL =
-            new StorageException("cannot spill", new DiskSpillFile.ReserveReachedException(), false);
+            new StorageException("cannot spill", new ReserveReachedException(), false);
 
     static final List<StorageException> SHORTAGES = List.of(CANNOT_SPILL, CANNOT_SAVE);
 

@@ -27,7 +27,7 @@ enum MigrationStep {
     ROLL_BACK,
     /** The workers go back to the live dataflow, or start on the way to it, and free the hidden state. */
     FREE,
-    /** An epoch that tells the scans to pause, so that a range can end. */
+    /** An epoch that closes a range of the scans. */
     PAUSE,
     /** An epoch that saves a range. */
     SAVE_RANGE,
@@ -46,8 +46,7 @@ enum MigrationStep {
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case PAUSE ->
-                action instanceof ToWorker.RunEpoch order
-                        && order.builds().endsRanges().orElse(false);
+                action instanceof ToWorker.RunEpoch order && order.builds().endsRanges();
             case SAVE_RANGE ->
                 action instanceof ToWorker.RunEpoch order
                         && !order.builds().agreed().endedRanges().isEmpty();

@@ -99,7 +99,7 @@ class OutpacedTest implements Observer {
     @Test
     void heavyWritesAreNotTakenForIngestBecauseTheyPassAtFirst() {
         needsPartners = true;
-        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> ordinary("customers"), ofMillis(100), ordinaryWaits);
         repeat(() -> heavy(1), ofMillis(500), heavyWaits);
         begin(false);
@@ -116,7 +116,7 @@ class OutpacedTest implements Observer {
             value = "K12: a long migration never ends while heavy writes outpace it that are all of the ingest",
             withExceptions = AssertionError.class)
     void itEndsTooIfThereAreNoOtherWrites() {
-        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> heavy(1), ofMillis(500), heavyWaits);
         begin(false);
 
@@ -181,7 +181,7 @@ class OutpacedTest implements Observer {
     @ParameterizedTest
     @ValueSource(ints = {100, 20})
     void norWhileAnotherTableIsBusy(int pauseMillis) {
-        cluster.network.chargeFor(request -> request instanceof ToWorker.PollBuilds ? ofMillis(100) : Duration.ZERO);
+        cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> ordinary("orders"), ofMillis(200), ordinaryWaits);
         repeat(() -> heavy(1), ofSeconds(4), heavyWaits);
         List<Put> unrelated = List.of(new Put("counters", 1_000, List.of(1), 1));

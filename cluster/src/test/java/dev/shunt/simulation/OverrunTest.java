@@ -12,7 +12,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.StoreFailure;
-import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -281,9 +280,7 @@ class OverrunTest {
             public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
                 if (request instanceof ToWorker.RunEpoch order) {
                     running = order;
-                    hasWrites = order.limit().ordinarySteps()
-                            > WorkLimit.of(0, order.builds().changeRows() * 2, 0)
-                                    .ordinarySteps();
+                    hasWrites = order.limit().ordinarySteps() > 0;
                 }
             }
 

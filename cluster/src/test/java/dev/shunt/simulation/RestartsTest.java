@@ -8,7 +8,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
@@ -202,10 +201,7 @@ class RestartsTest implements Observer {
     @Override
     public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
         if (request instanceof ToWorker.RunEpoch order) {
-            hasOnlyAPiece = order.builds().advances()
-                    && order.limit().ordinarySteps()
-                            <= WorkLimit.of(0, order.builds().changeRows() * 2, 0)
-                                    .ordinarySteps();
+            hasOnlyAPiece = order.builds().advances() && order.limit().ordinarySteps() <= 0;
         }
     }
 

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
-import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.health.Canaries;
@@ -200,7 +199,7 @@ final class SimulatedCluster implements Observer {
                 process.newThread(),
                 process.newPool(setup.slowestTask()),
                 background,
-                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10, MemorySpillFile::new)
+                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10)
                         .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)));
         new Worker(
                         process.incarnation(),

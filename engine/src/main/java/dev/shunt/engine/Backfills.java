@@ -2,6 +2,7 @@ package dev.shunt.engine;
 
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.BackfillStart;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
@@ -10,15 +11,20 @@ import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.BuildStep;
 import dev.shunt.engine.shard.Shard;
+import dev.shunt.engine.shard.ShardBackfill;
 import dev.shunt.engine.shard.ShardReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Decides which backfills each epoch starts and attaches on a node, and says how far they are. */
 final class Backfills {
@@ -26,9 +32,9 @@ final class Backfills {
     private final Collection<Shard> shards;
 
     /** What the last epoch left, for a status that is asked for during the next. */
-    private record Attached(SortedSet<BackfillId> all, SortedSet<BackfillId> done, boolean applying) {}
+    private record Attached(SortedSet<BackfillId> all, SortedSet<BackfillId> done) {}
 
-    private volatile Attached attached = new Attached(new TreeSet<>(), new TreeSet<>(), false);
+    private volatile Attached attached = new Attached(new TreeSet<>(), new TreeSet<>());
 
     /** {@code shards} is a live view. */
     Backfills(BulkBuilder builder, Collection<Shard> shards) {
@@ -38,11 +44,36 @@ final class Backfills {
 
     /** Once the shards have adopted the program. */
     BuildStep begin(long epoch, Program program, BuildOrder order) {
-        var starting = new ArrayList<Backfill>();
+        var starts = new ArrayList<BackfillStart>();
         var attaching = new TreeSet<BackfillId>();
-        var resuming = new TreeSet<BackfillId>();
-        return new BuildStep(
-                order, builder, starting, attaching, builder.begin(epoch, program, starting, resuming, order));
+        if (order.advances() && !shards.isEmpty()) {
+            var attached = new HashSet<BackfillId>();
+            for (Backfill backfill : program.backfills()) {
+                ShardBackfill own = onAnyShard(backfill);
+                switch (own.phase()) {
+                    case ATTACHED -> attached.add(backfill.id());
+                    case SUSPENDED -> starts.add(own.asStart());
+                    case WAITING -> {
+                        if (attached.containsAll(backfill.awaited())) {
+                            starts.add(own.asStart());
+                        }
+                    }
+                    case RUNNING -> {
+                        if (order.agreed().computed().contains(backfill.id())) {
+                            attaching.add(backfill.id());
+                            attached.add(backfill.id());
+                        }
+                    }
+                }
+            }
+        }
+        Set<BackfillId> starting =
+                starts.stream().map(start -> start.backfill().id()).collect(Collectors.toSet());
+        return new BuildStep(builder, attaching, starting, builder.begin(epoch, program, starts, order));
+    }
+
+    private ShardBackfill onAnyShard(Backfill backfill) {
+        return shards.iterator().next().backfills().of(backfill);
     }
 
     EpochOutcome end(Program program, BuildStep step, List<ShardReport> reports) {
@@ -51,11 +82,11 @@ final class Backfills {
         var done = new TreeSet<BackfillId>();
         for (Backfill backfill : program.backfills()) {
             all.add(backfill.id());
-            if (step.order().advances()) {
+            if (shards.isEmpty() || onAnyShard(backfill).phase() == ShardBackfill.Phase.ATTACHED) {
                 done.add(backfill.id());
             }
         }
-        attached = new Attached(all, done, false);
+        attached = new Attached(all, done);
         Map<StoreId, RowFailure> failures = new LinkedHashMap<>();
         Map<Integer, Long> written = new TreeMap<>();
         for (ShardReport report : reports) {
@@ -67,15 +98,20 @@ final class Backfills {
                 List.copyOf(failures.values()),
                 builder.takeRowsScanned(),
                 written,
-                reports.stream().mapToLong(ShardReport::rowsChanged).sum(),
-                reports.stream().mapToLong(ShardReport::rowsApplied).max().orElse(0));
+                reports.stream().mapToLong(ShardReport::rowsChanged).sum());
     }
 
     BuildStatus status() {
         Attached last = attached;
         // A node that leads no shard holds nobody up.
         return shards.isEmpty()
-                ? new BuildStatus(last.all, last.all, false, false)
-                : builder.status(last.done, last.applying);
+                ? new BuildStatus(last.all, last.all, last.all, false, false, Map.of())
+                : builder.status(last.done);
+    }
+
+    CompletableFuture<BuildStatus> statusBeyond(int waiting) {
+        CompletableFuture<Void> news = builder.news();
+        BuildStatus now = status();
+        return now.waiting() > waiting ? CompletableFuture.completedFuture(now) : news.thenApply(_ -> status());
     }
 }

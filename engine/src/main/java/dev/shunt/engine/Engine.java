@@ -150,6 +150,11 @@ public final class Engine {
         return backfills.status();
     }
 
+    /** Completes once more than so many things {@linkplain BuildStatus#waiting wait for an epoch}, or sooner. */
+    public CompletableFuture<BuildStatus> watchBuilds(int waiting) {
+        return backfills.statusBeyond(waiting);
+    }
+
     /** Like {@link #receive}, for what a peer gave the outbox of its {@link BuildResources}. */
     public void receiveBuilt(NodeId from, byte[] message) {
         builder.receive(from, message);

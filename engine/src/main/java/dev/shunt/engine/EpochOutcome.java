@@ -12,12 +12,10 @@ import java.util.Map;
  * @param rowsScannedByFill the rows that each fill has read since the epoch before
  * @param rowsWrittenByStore the entries written in this epoch to each fork, and to each store that has a backfill
  * @param rowsChanged the rows that all stores took in
- * @param rowsApplied how much of the order's {@link BuildOrder#changeRows} the busiest shard spent
  */
 public record EpochOutcome(
         boolean filled,
         List<RowFailure> failures,
         Map<Integer, Long> rowsScannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
-        long rowsChanged,
-        long rowsApplied) {}
+        long rowsChanged) {}

@@ -13,7 +13,7 @@ import dev.shunt.engine.FlowReader;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
-import dev.shunt.engine.build.MemorySpillFile;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.guard.ThreadMeter;
@@ -63,7 +63,7 @@ final class Sandbox implements AutoCloseable {
 
     Sandbox() {
         IntStream.range(0, SHARDS).forEach(shard -> states.put(new ShardId(shard), new MemoryState()));
-        var builds = new BuildResources(tasks::add, 1, BUILD_BYTES, MemorySpillFile::new).within(MEMORY);
+        var builds = new BuildResources(tasks::add, 1, BUILD_BYTES).within(MEMORY);
         engine = new Engine(NODE, Collections.nCopies(SHARDS, NODE), states, (_, _) -> {}, tasks::add, builds);
     }
 
@@ -101,8 +101,8 @@ final class Sandbox implements AutoCloseable {
     private boolean run(Dataflow next, List<RowChange> changes, long fillRows) {
         Map<ShardId, List<RowChange>> byShard =
                 changes.stream().collect(Collectors.groupingBy(change -> new ShardId(change.shard(SHARDS))));
-        EpochOutcome outcome =
-                await(engine.run(++epoch, next, byShard, new BuildOrder(engine.poll(0), 0, fillRows, Map.of()), LIMIT));
+        EpochOutcome outcome = await(engine.run(
+                ++epoch, next, byShard, new BuildOrder(engine.poll(0), ScanGrant.NONE, fillRows > 0, false), LIMIT));
         if (fillRows > 0) {
             compute();
         }

@@ -24,7 +24,6 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
-import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
@@ -67,7 +66,7 @@ class EngineTest {
                 Map.of(new ShardId(number), state),
                 (_, message) -> sent.add(message),
                 tasks::add,
-                new BuildResources(tasks::add, 1, 1 << 20, MemorySpillFile::new));
+                new BuildResources(tasks::add, 1, 1 << 20));
     }
 
     private void runTasks() {

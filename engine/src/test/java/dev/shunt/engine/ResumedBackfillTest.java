@@ -25,7 +25,6 @@ import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -91,7 +90,7 @@ class ResumedBackfillTest {
         for (boolean filled = false; !filled; ) {
             List<RowChange> writes = writes();
             log.addAll(writes);
-            var order = new BuildOrder(rig.status(), 1_000, 1_000, Map.of());
+            var order = BuildOrder.scanning(rig.status(), 1_000);
             filled = rig.epoch(transition, writes, order.inRanges(random.nextBoolean()))
                     .filled();
             if (random.nextBoolean()) {

@@ -22,10 +22,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.build.ScanId;
 import dev.shunt.testing.EngineRig;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -102,11 +102,9 @@ class ResumedScanTest {
             Dataflow transition = dataflow(
                     FACTS, sums(3, stored(FACTS), column(1), column(2)), sums(4, stored(FACTS), column(2), column(1)));
 
-            rig.epoch(transition, List.of(), new BuildOrder(rig.status(), 0, PIECE, Map.of()).inRanges(false));
+            rig.epoch(transition, List.of(), new BuildOrder(rig.status(), ScanGrant.NONE, true, false));
 
-            assertThat(rig.status().ranges().orElseThrow().scans().keySet())
-                    .extracting(ScanId::store)
-                    .contains(3, 4);
+            assertThat(rig.status().scans().keySet()).extracting(ScanId::store).contains(3, 4);
         }
     }
 
@@ -123,7 +121,7 @@ class ResumedScanTest {
             Dataflow transition = dataflow(FACTS, live, sums(4, source, column(0), column(valueOrRank)));
             long read = 0;
             while (read < readBefore) {
-                var order = new BuildOrder(rig.status(), PIECE, PIECE, Map.of());
+                var order = BuildOrder.scanning(rig.status(), PIECE);
                 read += rowsRead(rig.epoch(transition, List.of(), order.inRanges(true)));
                 rig.finishComputing();
             }

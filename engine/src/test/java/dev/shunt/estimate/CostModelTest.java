@@ -7,7 +7,6 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
-import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;
@@ -229,39 +228,6 @@ class CostModelTest {
         assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK), List.of()))
                 .contains("could not keep the new graph fresh", "while 5,000 rows/s arrive");
         assertThat(Judge.objections(calm, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
-    }
-
-    @Test
-    void aFillWhoseRowsFanOutTakesSmallerPieces() {
-        String view = """
-                WITH r AS (SELECT region, sum(tier) AS tiers FROM customers WHERE tier < BOUND GROUP BY region)
-                SELECT o.amount, r.tiers, count(*) FROM orders o JOIN r ON o.region = r.region GROUP BY o.amount, r.tiers""";
-        rig.migrate(rig.plan(with(view.replace("BOUND", "2"))));
-        Plan plan = rig.plan(with(view.replace("BOUND", "3")));
-        int piece = 800;
-        Map<Integer, Integer> surcharges = rig.forecast(plan).pacing().surcharges();
-
-        long charged = mostWrittenInAnEpoch(plan, piece, surcharges);
-        long plain = mostWrittenInAnEpoch(plan, piece, Map.of());
-
-        assertThat(charged).isPositive().isLessThan(plain / 2);
-    }
-
-    /** Runs the whole fill and then undoes it, as rows fan out only when the patch is applied. */
-    private long mostWrittenInAnEpoch(Plan plan, long piece, Map<Integer, Integer> surcharges) {
-        var before = rig.engine().checkpoint();
-        long most = 0;
-        EpochOutcome outcome;
-        do {
-            outcome = rig.engine()
-                    .epoch(
-                            plan.transition(),
-                            List.of(),
-                            new BuildOrder(rig.engine().status(), piece, piece, surcharges));
-            most = Math.max(most, sum(outcome.rowsWrittenByStore()));
-        } while (!outcome.filled());
-        rig.engine().restart(before);
-        return most;
     }
 
     private void assertFits(Plan plan) {

@@ -17,7 +17,6 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
-import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.storage.ShardState;
@@ -27,6 +26,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
+import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -109,9 +109,8 @@ public final class EngineRig implements AutoCloseable {
                             scheduler,
                             2,
                             buildBytes,
-                            MemorySpillFile::new,
                             limit,
-                            sizes,
+                            WorkContext.ofNode(Long.MAX_VALUE, sizes),
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
@@ -185,7 +184,7 @@ public final class EngineRig implements AutoCloseable {
 
     private BuildOrder order(long fillRowsPerShard) {
         long rows = Math.min(fillRowsPerShard, Integer.MAX_VALUE);
-        return new BuildOrder(status(), rows, rows, Map.of());
+        return BuildOrder.scanning(status(), rows);
     }
 
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, BuildOrder order) {
@@ -229,13 +228,7 @@ public final class EngineRig implements AutoCloseable {
             finishComputing();
         } while (!outcomes.getLast().filled());
         EpochOutcome sum = sum(outcomes);
-        return new EpochOutcome(
-                true,
-                failures,
-                sum.rowsScannedByFill(),
-                sum.rowsWrittenByStore(),
-                sum.rowsChanged(),
-                sum.rowsApplied());
+        return new EpochOutcome(true, failures, sum.rowsScannedByFill(), sum.rowsWrittenByStore(), sum.rowsChanged());
     }
 
     /** Lets the running backfills go as far as they can without an epoch. */
@@ -283,8 +276,7 @@ public final class EngineRig implements AutoCloseable {
                 List.copyOf(failures.values()),
                 scanned,
                 written,
-                outcomes.stream().mapToLong(EpochOutcome::rowsChanged).sum(),
-                outcomes.stream().mapToLong(EpochOutcome::rowsApplied).max().orElse(0));
+                outcomes.stream().mapToLong(EpochOutcome::rowsChanged).sum());
     }
 
     /** The last epoch, read through a catalog that fits its dataflow. */

@@ -5,7 +5,6 @@ import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
-import dev.shunt.engine.build.DiskSpillFile;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.engine.guard.Trail;
@@ -105,8 +104,7 @@ public final class Node {
         var builds = new BuildResources(
                         Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
                         cores,
-                        memory.buildBytes(),
-                        () -> new DiskSpillFile(folder.path()))
+                        memory.buildBytes())
                 .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);

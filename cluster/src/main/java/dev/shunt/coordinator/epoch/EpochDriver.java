@@ -28,7 +28,6 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,45 +175,44 @@ final class EpochDriver {
         }
         workOfUpTo(0).ifPresent(idle -> {
             enter(idle);
-            nextPiece().ifPresentOrElse(piece -> run(idle, piece, true), () -> reviewWrites(urgent));
+            // An epoch of writes does as much for the backfills, so they get one of their own only while none is due.
+            boolean writesAreDue = hasWrites() && areWritesDue(urgent);
+            if (!writesAreDue && buildsNeedAnEpoch()) {
+                run(idle, fills.orElseThrow().order(), true);
+            } else if (writesAreDue || isRedefined()) {
+                runWrites();
+            }
         });
     }
 
-    private BuildPace.Waiting waiting() {
-        if (!hasWrites()) {
-            return BuildPace.Waiting.NOTHING;
-        }
-        return term.ledger().rowsAfter(point) >= pace.epochRows()
-                ? BuildPace.Waiting.BACKLOG
-                : BuildPace.Waiting.WRITES;
+    private boolean buildsNeedAnEpoch() {
+        return wantsToFill()
+                && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
+                && fills.orElseThrow().needsEpoch();
     }
 
-    private Optional<BuildOrder> nextPiece() {
-        return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
-                ? fills.orElseThrow().nextEpoch(waiting())
-                : Optional.empty();
-    }
-
-    private void reviewWrites(boolean urgent) {
+    private boolean isRedefined() {
         Journal journal = term.state().journal();
-        boolean redefined = unsent
+        return unsent
                 || !stage.equals(Optional.of(Stage.of(journal, term.ledger().setAside())))
                 || !served.equals(heldBy(journal));
-        boolean due = urgent
+    }
+
+    private boolean areWritesDue(boolean urgent) {
+        return urgent
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
-        boolean yields = !urgent
-                && fills.filter(driver -> driver.isWorthWaitingFor(waiting())).isPresent();
-        if (redefined || (hasWrites() && due && !yields)) {
-            writesTakenAt = term.loop().now();
-            workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
-                enter(work);
-                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
-            });
-        }
+    }
+
+    private void runWrites() {
+        writesTakenAt = term.loop().now();
+        workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
+            enter(work);
+            run(work, wantsToFill() ? fills.orElseThrow().order() : BuildOrder.NONE, false);
+        });
     }
 
     private boolean hasWrites() {
@@ -238,13 +236,13 @@ final class EpochDriver {
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
-    private void run(Ledger.Work work, BuildOrder piece, boolean forFills) {
+    private void run(Ledger.Work work, BuildOrder order, boolean forFills) {
         busy = true;
-        fills.ifPresent(driver -> driver.epochStarted(piece));
+        fills.ifPresent(driver -> driver.epochStarted(order));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes());
-        if (!piece.agreed().computed().isEmpty()) {
+        if (!order.agreed().computed().isEmpty()) {
             failures.attaching(work.writes().end());
         }
         loadFeed.taken(work.writes());
@@ -256,13 +254,13 @@ final class EpochDriver {
         Consumer<List<EpochReport>> done = reports -> {
             Duration took = term.loop().since(startedAt);
             LOG.debug(
-                    "{}: {} writes, {} rows changed, fill {}, {} ms",
+                    "{}: {} writes, {} rows changed, {} attached, {} ms",
                     epoch,
                     work.writes().rows(),
                     reports.stream()
                             .mapToLong(report -> report.outcome().rowsChanged())
                             .sum(),
-                    piece.changeRows(),
+                    order.agreed().computed().size(),
                     took.toMillis());
             measure(took, work.writes(), forFills, reports);
             finish(work, reports);
@@ -278,13 +276,8 @@ final class EpochDriver {
                                 input.dataflow(),
                                 input.writes().get(node),
                                 work.writes().endsTransaction(),
-                                piece,
-                                WorkLimit.of(
-                                        work.writes().rows(),
-                                        piece.changeRows()
-                                                * Collections.frequency(
-                                                        workers.generation().leaders(), node),
-                                        term.limits().fanOutEntries()),
+                                order,
+                                WorkLimit.of(work.writes().rows(), term.limits().fanOutEntries()),
                                 work.twins().map(Twins::load)),
                         done));
     }
@@ -395,7 +388,7 @@ final class EpochDriver {
                 took,
                 forFills,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-        fills.ifPresent(driver -> driver.epochEnded(took, !forFills, reports));
+        fills.ifPresent(driver -> driver.epochEnded(reports));
         if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
             checkpoints.stepFinished();
         }

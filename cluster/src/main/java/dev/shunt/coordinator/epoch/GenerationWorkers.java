@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The processes that run one generation. Any failure ends it, and whatever it had under way is then ignored. */
@@ -78,6 +79,14 @@ final class GenerationWorkers {
             calls.add(usesDisk ? watchDisk(node, fence, call) : call);
         });
         proceed(Futures.all(calls), endpoint.name(), then);
+    }
+
+    List<NodeId> nodes() {
+        return List.copyOf(fences.keySet());
+    }
+
+    <Q, R> void ask(NodeId node, Endpoint<Q, R> endpoint, Function<ToWorker.Fence, Q> request, Consumer<R> then) {
+        proceed(term.transport().call(node, endpoint, request.apply(fences.get(node))), endpoint.name(), then);
     }
 
     /** An order that was refused, or whose connection broke, says nothing of the disk. Nor does one that the generation's end cut short. */

@@ -113,8 +113,7 @@ final class MigrationBuild {
         reports.stream()
                 .map(EpochReport::builds)
                 .reduce(BuildStatus::and)
-                .flatMap(BuildStatus::ranges)
-                .ifPresent(ranges -> scans.putAll(ranges.scans()));
+                .ifPresent(status -> scans.putAll(status.scans()));
         scans.keySet().removeIf(scan -> !fills.contains(scan.fill()));
         lost.positions(scans);
         FillProgress progress =

@@ -49,7 +49,7 @@ public final class Pace {
         var pacings = new TreeMap<Integer, Pacing>();
         builds.forEach(build -> build.firstFill().ifPresent(fill -> pacings.put(fill, build.pacing())));
         epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
-        return new BuildPace(pacings, limits, plainEpoch, now);
+        return new BuildPace(pacings, limits, now);
     }
 
     /** What an epoch of writes has been taking. */

@@ -12,7 +12,6 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
-import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.estimate.EstimateRig;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
@@ -118,26 +117,13 @@ class CatchUpTest {
         /** Runs the migration to its end, checks the view, and says how long it took. */
         Duration migrate(Budget budget, int ingest) {
             Duration start = now;
-            var pace = new BuildPace(Map.of(0, forecast(budget).pacing()), new Limits(0, 0, 1_000), INTERVAL, now);
+            var pace = new BuildPace(Map.of(0, forecast(budget).pacing()), new Limits(0, 0, 1_000), now);
             boolean filled = false;
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
                 rig.engine().finishComputing();
-                BuildStatus status = rig.engine().status();
-                Optional<BuildOrder> piece = pace.take(now, BuildPace.Waiting.WRITES, status);
-                EpochOutcome outcome;
-                if (piece.isPresent()) {
-                    outcome = rig.engine().epoch(plan.transition(), List.of(), piece.get());
-                    // The coordinator polls no faster than this.
-                    Duration took = Collections.max(List.of(timeOf(outcome), Duration.ofMillis(15)));
-                    now = now.plus(took);
-                    span = span.plus(took);
-                    pace.applied(took, outcome.rowsApplied());
-                } else {
-                    outcome = epoch(plan.transition(), ingest, pace.besideWrites(now, status));
-                    pace.wrote(timeOf(outcome), now);
-                }
-                filled = outcome.filled();
+                var order = new BuildOrder(rig.engine().status(), pace.grantScans(now), true, false);
+                filled = epoch(plan.transition(), ingest, order).filled();
             }
             long counted = rig
                     .engine()

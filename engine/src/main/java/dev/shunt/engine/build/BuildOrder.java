@@ -1,47 +1,22 @@
 package dev.shunt.engine.build;
 
-import java.util.Map;
-import java.util.Optional;
-
 /**
  * What one epoch does for the backfills. All nodes get the same, so they start and attach the same ones in the same epoch.
  *
- * @param agreed what all nodes last reported. The epoch attaches what is computed, and starts what waits only for what is done
- * @param changeRows how many built or buffered rows each shard may apply as changes. Migrations get equal parts. With none, the backfills stand still
- * @param surcharges for the fills whose rows fan out, how many times more they count as changes
- * @param endsRanges whether the scans are to pause, so that a later epoch can save what they have done. If it is empty, the
- *     backfills that start will save nothing
+ * @param agreed what all nodes last reported. The epoch attaches what is computed, starts what has waited only for that, and saves the
+ *     ranges that have ended
+ * @param advances false if it is to do none of that
+ * @param endsRanges whether the running backfills are to begin a new range, so that a later epoch can save what they have done
  */
-public record BuildOrder(
-        BuildStatus agreed,
-        ScanGrant scans,
-        long changeRows,
-        Map<Integer, Integer> surcharges,
-        Optional<Boolean> endsRanges) {
-    public static final BuildOrder NONE = new BuildOrder(BuildStatus.UNKNOWN, 0, 0, Map.of());
+public record BuildOrder(BuildStatus agreed, ScanGrant scans, boolean advances, boolean endsRanges) {
+    public static final BuildOrder NONE = new BuildOrder(BuildStatus.UNKNOWN, ScanGrant.NONE, false, false);
 
-    public BuildOrder(BuildStatus agreed, ScanGrant scans, long changeRows, Map<Integer, Integer> surcharges) {
-        this(agreed, scans, changeRows, surcharges, Optional.empty());
-    }
-
-    /** For a dataflow with one migration. */
-    public BuildOrder(BuildStatus agreed, long scanRows, long changeRows, Map<Integer, Integer> surcharges) {
-        this(agreed, ScanGrant.of(scanRows), changeRows, surcharges);
-    }
-
-    public BuildOrder ofAtMost(long rows) {
-        return new BuildOrder(agreed, scans, Math.min(rows, changeRows), surcharges, endsRanges);
+    /** For a dataflow with one migration, which stands still if it may scan nothing. */
+    public static BuildOrder scanning(BuildStatus agreed, long rows) {
+        return new BuildOrder(agreed, ScanGrant.of(rows), rows > 0, false);
     }
 
     public BuildOrder inRanges(boolean ending) {
-        return new BuildOrder(agreed, scans, changeRows, surcharges, Optional.of(ending));
-    }
-
-    public boolean advances() {
-        return changeRows > 0;
-    }
-
-    public int surchargeOf(int fill) {
-        return surcharges.getOrDefault(fill, 1);
+        return new BuildOrder(agreed, scans, advances, ending);
     }
 }

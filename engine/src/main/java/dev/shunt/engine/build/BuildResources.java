@@ -6,67 +6,54 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.work.WorkContext;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /**
  * What a node lends to its backfills.
  *
  * @param threads how many tasks the executor runs at once
+ * @param heapBytes for their rows between the scans and the runs
  * @param limit which holds for its epochs too
- * @param sizes and so do these
+ * @param pool the memory that both draw on
  * @param outbox carries messages to another node's {@link BulkBuilder#receive}, apart from those that epochs wait for
  */
 public record BuildResources(
         Executor executor,
         int threads,
         long heapBytes,
-        Supplier<SpillFile> spillFiles,
         NodeLimit limit,
-        Sizes sizes,
+        WorkContext pool,
         BiConsumer<NodeId, byte[]> outbox) {
-    /** Larger sorts only miss the processor's cache more. */
-    private static final long MOST_TASK_BYTES = 96 << 20;
-
-    private static final long MOST_UNACKNOWLEDGED_BYTES = 24 << 20;
+    /** A larger buffer only misses the processor's cache more. */
+    private static final long MOST_BUFFERED_BYTES = 32 << 20;
 
     /** For a node whose generation, which knows how to send, has yet to start. */
-    public BuildResources(Executor executor, int threads, long heapBytes, Supplier<SpillFile> spillFiles) {
-        this(executor, threads, heapBytes, spillFiles, NodeLimit.NONE, Sizes.STANDARD, null);
+    public BuildResources(Executor executor, int threads, long heapBytes) {
+        this(executor, threads, heapBytes, NodeLimit.NONE, WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD), null);
     }
 
-    public WorkContext pool() {
-        return WorkContext.ofNode(Long.MAX_VALUE, sizes);
+    public Sizes sizes() {
+        return pool.sizes();
     }
 
     public BuildResources within(NodeLimit other) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, other, sizes, outbox);
+        return new BuildResources(executor, threads, heapBytes, other, pool, outbox);
     }
 
+    public BuildResources drawingOn(WorkContext other) {
+        return new BuildResources(executor, threads, heapBytes, limit, other, outbox);
+    }
+
+    /** With a pool of its own, which has no limit. */
     public BuildResources sized(Sizes other) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, other, outbox);
+        return drawingOn(WorkContext.ofNode(Long.MAX_VALUE, other));
     }
 
     public BuildResources sendingBy(BiConsumer<NodeId, byte[]> sender) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, sizes, sender);
+        return new BuildResources(executor, threads, heapBytes, limit, pool, sender);
     }
 
-    /** For the packed rows that wait to be sorted or stored. */
-    long chunkBytes() {
-        return heapBytes / 2;
-    }
-
-    /** For the unpacked rows of one task, which holds about two copies of them. */
-    long taskBytes() {
-        return Math.min(MOST_TASK_BYTES, heapBytes / 2 / threads) / 2;
-    }
-
-    /** For messages on their way. */
-    long windowBytes() {
-        return Math.min(MOST_UNACKNOWLEDGED_BYTES, heapBytes / 8);
-    }
-
-    /** For the blocks that one epoch stores, on all shards together. */
-    long epochBytes() {
-        return heapBytes / 8;
+    /** For the rows that one piece of a scan gathers before it sends them. */
+    long bufferBytes() {
+        return Math.min(MOST_BUFFERED_BYTES, heapBytes / 4 / threads);
     }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** Work that is done a step at a time, by one thread at a time. */
 interface BuildTask {
+    int BATCHES_IN_A_STEP = 64;
+
     /** The backfills that it works for. If it throws they fail, and once they have all ended it is dropped. */
     List<RunningBackfill> owners();
 
@@ -12,8 +14,8 @@ interface BuildTask {
         return owners().getFirst().migration;
     }
 
-    /** Whether a step may start now. Whoever makes this true wakes the scheduler. */
-    default boolean isReady() {
+    /** Whether a step may start now, in which case it does. Whoever makes this true wakes the scheduler. */
+    default boolean claimStep() {
         return true;
     }
 

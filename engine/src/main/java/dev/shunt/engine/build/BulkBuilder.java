@@ -1,14 +1,12 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.dataflow.Store;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +16,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** One node's running backfills, for one generation. Safe from any thread. */
@@ -29,24 +29,36 @@ public final class BulkBuilder {
     final SortedSet<NodeId> peers;
     final SortedSet<ShardId> led;
     final TaskScheduler scheduler;
-    final AtomicLong chunkBytes = new AtomicLong();
-    final AtomicLong unacknowledgedBytes = new AtomicLong();
+    final ShuffleMemory memory;
 
-    private final Map<BackfillId, RunningBackfill> running = new TreeMap<>();
+    private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
 
     /** How many more rows each shard may scan for each migration. A scan reads whole batches, so this may be a debt. */
     private final Map<Scanner, AtomicLong> allowances = new ConcurrentHashMap<>();
 
+    private final AtomicReference<CompletableFuture<Void>> news = new AtomicReference<>(new CompletableFuture<>());
     private Map<Integer, Long> rowsScannedByFill = new TreeMap<>();
 
-    /** Messages of backfills that a peer has started, in an epoch that has not begun here. */
+    /** Messages that a peer has sent in an epoch that has not begun here. */
     private final List<Runnable> early = new ArrayList<>();
 
     private long epoch = Long.MIN_VALUE;
-    /** What the shards are to save in that epoch. */
-    private final Map<BackfillId, Map<ShardId, ShuffledRows>> toSave = new TreeMap<>();
 
-    private record Scanner(int migration, ShardId shard) {}
+    private record Scanner(int migration, int shard) {}
+
+    /**
+     * Backfills share a pass if they agree in all of this. Migrations share none, as each has its own pace and may be cancelled alone.
+     * Nor do resumed backfills, as each has its own snapshot and its own points.
+     */
+    private record SharedPass(Backfill.Pass pass, int migration, long cohort, Optional<BackfillId> resumed) {
+        static SharedPass of(Backfill.Pass pass, int migration, BackfillStart start) {
+            return new SharedPass(
+                    pass,
+                    migration,
+                    pass.whole() ? 0 : start.cohort(),
+                    Optional.of(start.backfill().id()).filter(_ -> start.resumes()));
+        }
+    }
 
     public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources resources) {
         this.resources = resources;
@@ -55,121 +67,86 @@ public final class BulkBuilder {
         this.peers.remove(self);
         this.led = new TreeSet<>(led);
         this.scheduler = new TaskScheduler(resources);
-    }
-
-    int shardCount() {
-        return leaders.size();
+        this.memory = new ShuffleMemory(resources);
     }
 
     /**
-     * Begins an epoch. It ends the backfills that the program no longer has, and
-     * starts more. The result must then be given each led shard's snapshot, unless there was none to start.
-     *
-     * @param resuming those of {@code starting} that have ranges saved
+     * Begins an epoch. It ends the backfills that the program no longer has, and starts more. The result must then be given each led
+     * shard's snapshots, unless there was none to start.
      */
-    public Consumer<ShardSnapshot> begin(
-            long next, Program program, List<Backfill> starting, Set<BackfillId> resuming, BuildOrder order) {
+    public BiConsumer<ShardId, Map<BackfillId, ShardSnapshot>> begin(
+            long next, Program program, List<BackfillStart> starting, BuildOrder order) {
         retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
-        List<RunningBackfill> started = starting.stream()
-                .map(backfill -> new RunningBackfill(
-                        this,
-                        backfill,
-                        order.scans().migrationOf(backfill.id().fill()),
-                        next,
-                        order.endsRanges().isPresent(),
-                        resuming.contains(backfill.id())))
-                .toList();
-        advanceRanges(next, order);
+        running.values().forEach(backfill -> backfill.beginEpoch(next, order));
+        // What an earlier migration left unused is not the next one's.
+        allowances
+                .keySet()
+                .removeIf(scanner -> running.values().stream().noneMatch(each -> each.migration == scanner.migration));
+        var sharers = new LinkedHashMap<SharedPass, List<RunningBackfill>>();
+        for (BackfillStart start : starting) {
+            Backfill backfill = start.backfill();
+            var started = new RunningBackfill(
+                    this, backfill, order.scans().migrationOf(backfill.id().fill()), next);
+            running.put(backfill.id(), started);
+            for (Backfill.Pass pass : backfill.passes()) {
+                sharers.computeIfAbsent(SharedPass.of(pass, started.migration, start), _ -> new ArrayList<>())
+                        .add(started);
+            }
+        }
+        var plans = new ArrayList<ScanPlan>();
+        sharers.forEach((shared, backfills) -> plans.add(new ScanPlan(shared.pass, backfills, program)));
+        deliverEarly(next);
+        allow(order.scans());
+        return (shard, snapshots) -> {
+            snapshots.forEach((id, snapshot) -> running.get(id).start(shard.number(), snapshot));
+            plans.forEach(plan -> scan(plan, shard.number(), snapshots));
+        };
+    }
+
+    private void scan(ScanPlan plan, int shard, Map<BackfillId, ShardSnapshot> snapshots) {
+        ShardSnapshot snapshot =
+                snapshots.get(plan.backfills.getFirst().backfill.id());
+        ScanPoint start = snapshot.saved().points().get(plan.passNumbers.getFirst());
+        // Those that share a pass are first reported together, or the rows that it reads again would count for each.
+        plan.backfills.forEach(backfill -> backfill.count(plan.fills, new ScanCount(start.rowsRead(), 0)));
+        scheduler.add(new ScanTask(this, new ShardScan(plan, shard, snapshot, start, resources), 0));
+    }
+
+    private void deliverEarly(long next) {
         List<Runnable> waiting;
         synchronized (this) {
-            // What an earlier stage or migration left unused is not the next one's.
-            allowances
-                    .keySet()
-                    .removeIf(scanner ->
-                            running.values().stream().noneMatch(backfill -> backfill.migration == scanner.migration));
-            started.forEach(backfill -> running.put(backfill.backfill.id(), backfill));
             epoch = next;
             waiting = List.copyOf(early);
             early.clear();
         }
         waiting.forEach(resources.executor()::execute);
-        allow(order.scans());
-        var stores = new HashMap<StoreId, Store>();
-        if (!started.isEmpty()) {
-            program.stores().forEach(node -> stores.put(node.store().id(), node.store()));
-        }
-        // Migrations share no scan, as each has its own pace and may be cancelled alone.
-        List<ScanPlan> plans = started.stream()
-                .filter(backfill -> !resuming.contains(backfill.backfill.id()))
-                .collect(Collectors.groupingBy(backfill -> backfill.migration, TreeMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .flatMap(own -> ScanPlan.of(own, stores::get).stream())
-                .toList();
-        // Those that share a pass are first reported together, or the rows that it reads again would count for each.
-        plans.forEach(plan -> plan.backfills.forEach(backfill -> backfill.count(plan.fills, new ScanCount(0, 0))));
-        // Resumed backfills share none either, as each has its own snapshot and its own points.
-        List<ScanPlan> resumed = started.stream()
-                .filter(backfill -> resuming.contains(backfill.backfill.id()))
-                .flatMap(backfill -> ScanPlan.of(List.of(backfill), stores::get).stream())
-                .toList();
-        return snapshot -> {
-            plans.forEach(plan ->
-                    scheduler.add(new ScanTask(this, plan, snapshot.retain(), snapshot.state(), ScanPoint.START)));
-            resumed.forEach(plan -> resume(plan, snapshot));
-            snapshot.release();
-        };
     }
 
-    private void resume(ScanPlan plan, ShardSnapshot snapshot) {
-        RunningBackfill owner = plan.backfills.getFirst();
-        SavedRanges saved = snapshot.resumed().get(owner.backfill.id());
-        int source = owner.backfill.sources().indexOf(plan.source);
-        ScanPoint point = saved.points().get(source);
-        owner.count(plan.fills, new ScanCount(point.rowsRead(), 0));
-        scheduler.add(new ScanTask(this, plan, snapshot.retain(), saved.sourcesIn(snapshot.state()), point));
-        if (source == 0) {
-            scheduler.add(new ReloadTask(owner, snapshot.retain(), saved));
-        }
+    /** All that a shard has saved of a running backfill, if this epoch adds a range to it. If that has failed, this throws what it threw. */
+    public Optional<SavedRanges> save(BackfillId id, ShardId shard, SavedRanges before) {
+        return healthy(id).save(shard.number(), before);
     }
 
-    /** This comes before the epoch counts as begun, as only then do the peers' rows of the next range come in. */
-    private void advanceRanges(long next, BuildOrder order) {
-        List<RunningBackfill> all;
-        synchronized (this) {
-            toSave.clear();
-            all = order.advances() ? List.copyOf(running.values()) : List.of();
-        }
-        for (RunningBackfill backfill : all) {
-            Map<ShardId, ShuffledRows> rows = backfill.advanceRange(next, order, bytesForEachShard());
-            synchronized (this) {
-                toSave.put(backfill.backfill.id(), new TreeMap<>(rows));
-            }
-        }
-        scheduler.wake();
+    /** Of a computed backfill. */
+    public BuiltRuns result(BackfillId id, ShardId shard) {
+        return healthy(id).built(shard.number()).result;
     }
 
-    /** What a shard is to save of a running backfill in this epoch. */
-    public synchronized ShuffledRows takeShuffled(BackfillId id, ShardId shard) {
-        ShuffledRows rows = toSave.containsKey(id) ? toSave.get(id).remove(shard) : null;
-        return rows == null ? ShuffledRows.NONE : rows;
+    private RunningBackfill healthy(BackfillId id) {
+        RunningBackfill backfill = running.get(id);
+        if (backfill.failure().isPresent()) {
+            throw backfill.failure().get();
+        }
+        return backfill;
     }
 
     private void retain(Set<BackfillId> wanted) {
-        List<BackfillId> unwanted;
-        synchronized (this) {
-            unwanted =
-                    running.keySet().stream().filter(id -> !wanted.contains(id)).toList();
-        }
-        unwanted.forEach(this::end);
+        running.keySet().stream().filter(id -> !wanted.contains(id)).toList().forEach(this::end);
     }
 
     /** Frees what a backfill holds, once all shards have attached it or it is given up. */
     public void end(BackfillId id) {
-        RunningBackfill backfill;
-        synchronized (this) {
-            backfill = running.remove(id);
-        }
+        RunningBackfill backfill = running.remove(id);
         if (backfill != null) {
             backfill.end();
             scheduler.wake();
@@ -180,29 +157,20 @@ public final class BulkBuilder {
     public void allow(ScanGrant grant) {
         grant.rowsByMigration().forEach((migration, rows) -> {
             if (rows > 0) {
-                led.forEach(shard -> allowance(migration, shard).updateAndGet(left -> Math.min(0, left) + rows));
+                for (ShardId shard : led) {
+                    allowance(migration, shard.number()).updateAndGet(left -> Math.min(0, left) + rows);
+                }
                 scheduler.wake();
             }
         });
     }
 
-    private AtomicLong allowance(int migration, ShardId shard) {
+    AtomicLong allowance(int migration, int shard) {
         return allowances.computeIfAbsent(new Scanner(migration, shard), _ -> new AtomicLong());
     }
 
-    long rowsAllowed(int migration, ShardId shard) {
-        return allowance(migration, shard).get();
-    }
-
-    boolean mayScan(int migration, ShardId shard) {
-        return allowance(migration, shard).get() > 0 && unacknowledgedBytes.get() < resources.windowBytes();
-    }
-
-    void scanned(int migration, ShardId shard, Set<Integer> fills, long rows, long price) {
-        allowance(migration, shard).addAndGet(-price);
-        synchronized (this) {
-            fills.forEach(fill -> rowsScannedByFill.merge(fill, rows, Long::sum));
-        }
+    synchronized void scanned(Set<Integer> fills, long rows) {
+        fills.forEach(fill -> rowsScannedByFill.merge(fill, rows, Long::sum));
     }
 
     /** Since the last call. */
@@ -212,20 +180,36 @@ public final class BulkBuilder {
         return scanned;
     }
 
-    /** Takes what a peer gave its outbox. */
+    /** Has the largest piles of chunks sorted, until the rest fit into their share of the heap. */
+    void relieve() {
+        while (memory.wantsSort()) {
+            RunningBackfill fullest = null;
+            long most = 0;
+            for (RunningBackfill backfill : running.values()) {
+                long bytes = backfill.bytesOfLargestPile();
+                fullest = bytes > most ? backfill : fullest;
+                most = Math.max(most, bytes);
+            }
+            if (fullest == null) {
+                return;
+            }
+            fullest.sortLargestPile();
+        }
+    }
+
+    /** Takes what a peer gave its outbox. It only files the rows, which is too little work to wait behind a step for. */
     public void receive(NodeId from, byte[] message) {
-        resources.executor().execute(() -> deliver(from, ShuffleMessage.decode(message)));
+        deliver(from, ShuffleMessage.decode(message));
     }
 
     private void deliver(NodeId from, ShuffleMessage message) {
-        RunningBackfill backfill;
         synchronized (this) {
             if (message.epoch() > epoch) {
                 early.add(() -> deliver(from, message));
                 return;
             }
-            backfill = running.get(message.backfill());
         }
+        RunningBackfill backfill = running.get(message.backfill());
         if (backfill != null) {
             try {
                 backfill.receive(from, message);
@@ -236,43 +220,40 @@ public final class BulkBuilder {
         }
     }
 
-    /** One for each of a running backfill's shapes. If the backfill has failed, this throws what it threw. */
-    public synchronized List<BuiltSegment> segments(BackfillId id, ShardId shard) {
-        RunningBackfill backfill = running.get(id);
-        if (backfill.failure().isPresent()) {
-            throw backfill.failure().get();
-        }
-        return backfill.segments(shard);
+    /** Something more waits for an epoch. */
+    void announce() {
+        news.getAndSet(new CompletableFuture<>()).complete(null);
     }
 
-    /** How many bytes of one backfill's blocks one epoch stores on one shard. */
-    public synchronized long bytesForEachShard() {
-        return Math.ceilDiv(resources.epochBytes(), Math.max(1, led.size() * running.size()));
+    /** Completes once a backfill is computed, has a range to save, or has failed. */
+    public CompletableFuture<Void> news() {
+        return news.get();
     }
 
-    /** {@code done} and {@code applying} are what the shards know of the attached backfills. */
-    public synchronized BuildStatus status(SortedSet<BackfillId> done, boolean applying) {
+    /** {@code done} is what the shards know of the attached backfills. */
+    public BuildStatus status(SortedSet<BackfillId> done) {
         var computed = new TreeSet<BackfillId>();
-        boolean wantsEpoch = applying;
-        for (RunningBackfill backfill : running.values()) {
-            boolean sorted = backfill.isSorted();
-            if (backfill.failure().isPresent()
-                    || Math.max(backfill.mostWaitingBytes(), backfill.bytesToSave()) > bytesForEachShard()) {
-                wantsEpoch = true;
-            } else if (sorted) {
-                computed.add(backfill.backfill.id());
+        var endedRanges = new TreeSet<BackfillId>();
+        var scans = new TreeMap<ScanId, ScanCount>();
+        boolean failed = false;
+        for (RunningBackfill each : running.values()) {
+            if (each.failure().isPresent()) {
+                failed = true;
+            } else if (each.isComputed()) {
+                computed.add(each.backfill.id());
             }
+            if (each.hasEndedRange()) {
+                endedRanges.add(each.backfill.id());
+            }
+            scans.putAll(each.counts());
         }
-        Optional<RangeStatus> ranges = running.values().stream()
-                .filter(RunningBackfill::savesRanges)
-                .map(backfill -> backfill.rangeStatus(bytesForEachShard()))
-                .reduce(RangeStatus::plus);
-        return new BuildStatus(computed, done, !running.isEmpty(), wantsEpoch, ranges);
+        return new BuildStatus(computed, done, endedRanges, !running.isEmpty(), failed, scans);
     }
 
-    /** Completes once no snapshot is held any more. */
+    /** Completes once no task reads a snapshot any more. */
     public CompletableFuture<Void> close() {
         retain(Set.of());
+        announce();
         return scheduler.close();
     }
 }

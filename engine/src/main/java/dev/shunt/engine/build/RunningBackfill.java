@@ -1,305 +1,325 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.dataflow.Source;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.ShardGuard;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Backfill;
-import dev.shunt.engine.segment.SegmentIndex;
+import dev.shunt.operator.BatchInput;
+import dev.shunt.operator.PartShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.ShardId;
-import dev.shunt.value.LongValues;
-import java.nio.ByteBuffer;
+import dev.shunt.trace.Run;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
 final class RunningBackfill {
     private static final int MESSAGE_BYTES = 1 << 20;
 
-    /** The messages to and from one other node. */
-    private static final class Link {
-        private final Map<Integer, Integer> unacknowledgedBytes = new HashMap<>();
-        private final BitSet received = new BitSet();
-        private int sent;
-        private int stored;
-        private int expected = -1;
-    }
-
     final Backfill backfill;
+    final List<PartShape> parts;
+
     /** As in a {@link ScanGrant}. */
     final int migration;
 
     private final BulkBuilder builder;
-    private final long epoch;
-    private final Chunks chunks;
-    private final Map<NodeId, Link> links = new TreeMap<>();
-    private final Map<ShardId, List<SegmentSort>> sorts = new TreeMap<>();
-    private final AtomicLong longFenceBytes = new AtomicLong();
-    /** Null if no range of it is to be saved. */
-    private final OpenRange range;
-
-    /** What is sent after a range has ended must wait, on each peer, for the epoch that saves that range. */
-    private volatile long rangeEpoch;
-
+    private final long firstEpoch;
+    private final ShuffleLinks links;
+    private final Map<Integer, BuiltShard> shards = new ConcurrentSkipListMap<>();
     private final Map<ScanId, ScanCount> counts = new TreeMap<>();
-    private int reloadsLeft;
+
+    // What a change under the lock has made due. It is done once the lock is free.
+    private final List<BuildTask> dueTasks = new ArrayList<>();
+    private final List<Runnable> dueCalls = new ArrayList<>();
+
+    private ScanRange open;
+
+    /** The range before the open one, until an epoch is told to save it. */
+    private ScanRange closed;
+
+    /** The range that the shards save in this epoch. */
+    private ScanRange saving;
+
+    private boolean rangeEnded;
     private int scansLeft;
-    private boolean sorting;
+    private boolean finishing;
     private volatile boolean ended;
     private volatile RuntimeException failure;
 
-    RunningBackfill(
-            BulkBuilder builder, Backfill backfill, int migration, long epoch, boolean savesRanges, boolean resumes) {
-        this.migration = migration;
+    RunningBackfill(BulkBuilder builder, Backfill backfill, int migration, long epoch) {
         this.builder = builder;
         this.backfill = backfill;
-        this.epoch = epoch;
-        chunks = new Chunks(builder.resources, builder.chunkBytes);
-        builder.peers.forEach(peer -> links.put(peer, new Link()));
-        builder.led.forEach(shard -> sorts.put(
-                shard,
-                backfill.shapes().stream()
-                        .map(shape -> new SegmentSort(builder, this, shape, chunks))
-                        .toList()));
-        int sources = backfill.sources().size();
-        scansLeft = sources * builder.led.size();
-        reloadsLeft = resumes ? builder.led.size() : 0;
-        range = savesRanges ? new OpenRange(chunks, builder.led, sources) : null;
-        rangeEpoch = epoch;
+        this.migration = migration;
+        firstEpoch = epoch;
+        parts = backfill.inputs()
+                .flatMap(input -> backfill.target().operator().inputs(input).stream())
+                .map(BatchInput::shape)
+                .distinct()
+                .toList();
+        links = new ShuffleLinks(builder.memory);
+        open = new ScanRange(epoch);
+        scansLeft = backfill.passes().size() * builder.led.size();
     }
 
-    /** {@code byShard} has null for a shard that gets nothing. */
-    void send(int segment, byte[][] byShard) {
-        var leaving = new TreeMap<NodeId, List<ShuffleMessage.Part>>();
-        for (int shard = 0; shard < byShard.length; shard++) {
-            if (byShard[shard] == null) {
-                continue;
-            }
-            var part = new ShuffleMessage.Part(segment, shard, byShard[shard]);
-            NodeId leader = builder.leaders.get(shard);
-            if (links.containsKey(leader)) {
-                leaving.computeIfAbsent(leader, _ -> new ArrayList<>()).add(part);
-                if (leaving.get(leader).stream()
-                                .mapToLong(each -> each.chunk().length)
-                                .sum()
-                        >= MESSAGE_BYTES) {
-                    sendRows(leader, leaving.remove(leader));
-                }
-            } else {
-                store(part);
-            }
-        }
-        leaving.forEach(this::sendRows);
-    }
-
-    private void sendRows(NodeId peer, List<ShuffleMessage.Part> parts) {
-        ShuffleMessage message;
-        synchronized (this) {
-            if (ended) {
-                return;
-            }
-            Link link = links.get(peer);
-            message = new ShuffleMessage(ShuffleMessage.Kind.ROWS, rangeEpoch, backfill.id(), link.sent++, parts);
-            link.unacknowledgedBytes.put(message.number(), message.chunkBytes());
-            builder.unacknowledgedBytes.addAndGet(message.chunkBytes());
-        }
-        builder.resources.outbox().accept(peer, message.encode());
-    }
-
-    private void tell(NodeId peer, ShuffleMessage.Kind kind, int number) {
-        builder.resources
-                .outbox()
-                .accept(peer, new ShuffleMessage(kind, rangeEpoch, backfill.id(), number, List.of()).encode());
-    }
-
-    private void store(ShuffleMessage.Part part) {
-        var shard = new ShardId(part.shard());
-        Chunks.Chunk chunk = sorts.get(shard).get(part.segment()).add(part.chunk());
-        if (range != null) {
-            synchronized (this) {
-                range.received(shard, part.segment(), chunk);
-            }
+    void start(int shard, ShardSnapshot snapshot) {
+        change(() -> {
+            shards.put(shard, new BuiltShard(snapshot));
+            open.startAt(shard, snapshot.saved().points());
+        });
+        if (ended) {
+            new BuiltShard(snapshot).close();
         }
     }
 
-    /** Takes one of the {@link ShuffledRows#chunks} of an earlier generation. */
-    void reload(ShardId shard, byte[] saved) {
-        sorts.get(shard)
-                .get(ByteBuffer.wrap(saved).getInt())
-                .add(Arrays.copyOfRange(saved, Integer.BYTES, saved.length));
+    /** Null until the shard has started it. */
+    BuiltShard built(int shard) {
+        return shards.get(shard);
     }
 
-    void reloadEnded() {
-        synchronized (this) {
-            reloadsLeft--;
+    WorkContext newWork() {
+        return builder.resources.pool().child("the backfill of " + backfill.store(), Long.MAX_VALUE);
+    }
+
+    /** @param next the key after the piece, or null if it is its scan's last */
+    synchronized ScanRange pieceBegan(int shard, int pass, byte[] next) {
+        ScanPoint[] points = open.points.get(shard);
+        if (!ended) {
+            points[pass] = new ScanPoint(next, points[pass].rowsRead());
         }
-        sortIfComplete();
+        open.runningPieces++;
+        scansLeft -= next == null ? 1 : 0;
+        return open;
+    }
+
+    /** It has sent all its rows. */
+    void pieceEnded(ScanRange range, int shard, int pass, long rowsRead) {
+        change(() -> {
+            ScanPoint[] points = range.points.get(shard);
+            points[pass] = new ScanPoint(points[pass].position(), points[pass].rowsRead() + rowsRead);
+            range.runningPieces--;
+        });
     }
 
     synchronized void count(Set<Integer> fills, ScanCount more) {
         fills.forEach(fill -> counts.merge(new ScanId(backfill.id().store(), fill), more, ScanCount::plus));
     }
 
-    boolean savesRanges() {
-        return range != null;
+    synchronized Map<ScanId, ScanCount> counts() {
+        return new TreeMap<>(counts);
     }
 
-    synchronized boolean isPausing() {
-        return range != null && !ended && range.isPausing();
-    }
-
-    synchronized boolean awaits(ScanTask scan) {
-        return isPausing() && range.awaits(scan);
-    }
-
-    /** The scan has sent all that the rows before the point give, and nothing else. */
-    synchronized void reached(ScanTask scan, ShardId shard, Source source, ScanPoint point) {
-        if (range != null) {
-            range.reached(scan, shard, backfill.sources().indexOf(source), point);
-        }
-    }
-
-    synchronized long bytesToSave() {
-        return range == null || sorting ? 0 : range.bytesToSave();
-    }
-
-    synchronized RangeStatus rangeStatus(long mostBytes) {
-        boolean paused = isPausing()
-                && range.hasPaused(scansLeft)
-                && bytesToSave() <= mostBytes
-                && links.values().stream().allMatch(link -> link.unacknowledgedBytes.isEmpty());
-        return new RangeStatus(
-                new TreeSet<>(paused ? Set.of(backfill.id()) : Set.of()),
-                new TreeSet<>(scansLeft > 0 ? Set.of(backfill.id()) : Set.of()),
-                new TreeMap<>(counts));
-    }
-
-    /** What each shard is to save in an epoch that advances the backfills. */
-    synchronized Map<ShardId, ShuffledRows> advanceRange(long next, BuildOrder order, long mostBytes) {
-        if (range == null || ended) {
-            return Map.of();
-        }
-        if (order.agreed().endedRanges().contains(backfill.id())) {
-            if (sorting || !range.hasPaused(scansLeft)) {
-                throw new IllegalStateException("A range of " + backfill.id() + " was to be saved before its end");
-            }
-            rangeEpoch = next;
-            return range.takeRest();
-        }
-        if (order.endsRanges().orElse(false)) {
-            range.pause();
-        }
-        return sorting ? Map.of() : range.takePart(mostBytes);
-    }
-
-    void scanEnded() {
-        var counts = new TreeMap<NodeId, Integer>();
-        synchronized (this) {
-            if (--scansLeft == 0) {
-                links.forEach((peer, link) -> counts.put(peer, link.sent));
+    /** {@code byShard} has null for a shard that gets nothing. */
+    void shuffle(ScanRange range, int part, long piece, WeightedBatch[] byShard) {
+        var leaving = new TreeMap<NodeId, List<ShuffleMessage.Rows>>();
+        var staying = new TreeMap<Integer, Chunk>();
+        for (int shard = 0; shard < byShard.length; shard++) {
+            NodeId leader = builder.leaders.get(shard);
+            if (byShard[shard] != null && builder.peers.contains(leader)) {
+                List<ShuffleMessage.Rows> rows = leaving.computeIfAbsent(leader, _ -> new ArrayList<>());
+                rows.add(new ShuffleMessage.Rows(part, shard, byShard[shard].pack()));
+                if (rows.stream().mapToLong(some -> some.packed().length).sum() >= MESSAGE_BYTES) {
+                    send(leader, range, leaving.remove(leader));
+                }
+            } else if (byShard[shard] != null) {
+                staying.put(shard, Chunk.local(piece, byShard[shard]));
             }
         }
-        counts.forEach((peer, count) -> tell(peer, ShuffleMessage.Kind.END, count));
-        sortIfComplete();
+        leaving.forEach((peer, rows) -> send(peer, range, rows));
+        change(() -> staying.forEach((shard, chunk) -> pile(range, shard, part, chunk)));
+        builder.relieve();
+    }
+
+    private void send(NodeId peer, ScanRange range, List<ShuffleMessage.Rows> rows) {
+        change(() -> {
+            range.messagesSent.merge(peer, 1, Integer::sum);
+            int bytes = rows.stream().mapToInt(some -> some.packed().length).sum();
+            dueCalls.add(message(peer, ShuffleMessage.Kind.ROWS, range, links.send(peer, bytes), rows));
+        });
+    }
+
+    private Runnable message(
+            NodeId peer, ShuffleMessage.Kind kind, ScanRange range, int number, List<ShuffleMessage.Rows> rows) {
+        var message = new ShuffleMessage(kind, open.epoch, range.epoch, backfill.id(), number, rows);
+        return () -> builder.resources.outbox().accept(peer, message.encode());
     }
 
     void receive(NodeId from, ShuffleMessage message) {
-        Link link = links.get(from);
-        if (message.epoch() < epoch || link == null) {
+        List<Chunk> chunks =
+                message.rows().stream().map(some -> Chunk.packed(some.packed())).toList();
+        change(() -> {
+            Optional<ScanRange> range =
+                    ranges().filter(each -> each.epoch == message.range()).findFirst();
+            switch (message.kind()) {
+                case ROWS -> range.ifPresent(its -> receiveRows(from, its, message, chunks));
+                case END -> range.ifPresent(its -> its.messagesExpected.put(from, message.number()));
+                case ACKNOWLEDGEMENT -> {
+                    if (message.range() >= firstEpoch) {
+                        links.acknowledged(from, message.number());
+                    }
+                }
+            }
+        });
+        builder.relieve();
+    }
+
+    private void receiveRows(NodeId from, ScanRange range, ShuffleMessage message, List<Chunk> chunks) {
+        if (!links.isNew(from, message.number())) {
             return;
         }
-        switch (message.kind()) {
-            case ROWS -> receiveRows(from, link, message);
-            case END -> expect(link, message.number());
-            case ACKNOWLEDGEMENT -> acknowledged(link, message.number());
+        for (int index = 0; index < chunks.size(); index++) {
+            ShuffleMessage.Rows rows = message.rows().get(index);
+            pile(range, rows.shard(), rows.part(), chunks.get(index));
         }
-        sortIfComplete();
+        range.messagesReceived.merge(from, 1, Integer::sum);
+        Runnable answer = message(from, ShuffleMessage.Kind.ACKNOWLEDGEMENT, range, message.number(), List.of());
+        dueCalls.add(() -> builder.memory.whenThereIsRoom(answer));
     }
 
-    private void receiveRows(NodeId from, Link link, ShuffleMessage message) {
+    private void pile(ScanRange range, int shard, int part, Chunk chunk) {
+        ChunkPile pile = range.pile(shard, part);
+        pile.add(chunk);
+        builder.memory.piled(chunk.bytes());
+        if (pile.unpackedBytes >= builder.memory.mostBytesOfASort()
+                || pile.rows >= 16L * builder.resources.sizes().bufferRows()) {
+            sort(pile);
+        }
+    }
+
+    private void sort(ChunkPile pile) {
+        pile.range.beginSort(pile);
+        builder.memory.queued(pile);
+        dueTasks.add(new SortTask(builder.memory, this, pile));
+    }
+
+    private Stream<ScanRange> ranges() {
+        return Stream.of(closed, open).filter(Objects::nonNull);
+    }
+
+    private Optional<ChunkPile> largestPile() {
+        return ranges().flatMap(range -> range.piles().stream()).max(Comparator.comparingLong(pile -> pile.bytes));
+    }
+
+    synchronized long bytesOfLargestPile() {
+        return largestPile().map(pile -> pile.bytes).orElse(0L);
+    }
+
+    void sortLargestPile() {
+        change(() -> largestPile().ifPresent(this::sort));
+    }
+
+    void sorted(ChunkPile pile, Run run) {
+        change(() -> {
+            shards.get(pile.shard).add(pile.range, parts.get(pile.part), run);
+            pile.range.runningSorts--;
+        });
+    }
+
+    /** One more shard has its result. */
+    void finished() {
+        if (isComputed()) {
+            builder.announce();
+        }
+    }
+
+    /** Makes a change under the lock, unless the backfill has ended, and then does all that follows from it. */
+    private void change(Runnable change) {
+        List<BuildTask> tasks;
+        List<Runnable> calls;
         synchronized (this) {
-            if (link.received.get(message.number())) {
+            if (ended) {
                 return;
             }
-            link.received.set(message.number());
-        }
-        message.parts().forEach(this::store);
-        synchronized (this) {
-            link.stored++;
-        }
-        tell(from, ShuffleMessage.Kind.ACKNOWLEDGEMENT, message.number());
-    }
-
-    private synchronized void expect(Link link, int messages) {
-        link.expected = messages;
-    }
-
-    private synchronized void acknowledged(Link link, int number) {
-        Integer bytes = link.unacknowledgedBytes.remove(number);
-        builder.unacknowledgedBytes.addAndGet(bytes == null ? 0 : -bytes);
-    }
-
-    private void sortIfComplete() {
-        synchronized (this) {
-            if (sorting
-                    || scansLeft > 0
-                    || reloadsLeft > 0
-                    || links.values().stream().anyMatch(link -> link.stored != link.expected)) {
-                return;
+            change.run();
+            if (!ended) {
+                review();
             }
-            sorting = true;
+            tasks = List.copyOf(dueTasks);
+            calls = List.copyOf(dueCalls);
+            dueTasks.clear();
+            dueCalls.clear();
         }
-        sorts.values().forEach(own -> own.forEach(SegmentSort::start));
-    }
-
-    /** An index stays in memory, and has a whole position for each block. Long rows have a block each, so it would hold them all. */
-    SegmentIndex counted(SegmentIndex index) {
-        long bytes = Arrays.stream(index.fences())
-                .mapToLong(fence -> LongValues.beyondOrdinary(fence.length))
-                .sum();
-        // A merge makes each again.
-        long most = builder.resources.limit().bytes() / 2;
-        if (longFenceBytes.addAndGet(bytes) > most) {
-            throw StoreFailure.indivisible(
-                    List.of(backfill.target().store().id()),
-                    "its rows are so long that their index needs over %d MB of a node's memory".formatted(most >> 20));
+        calls.forEach(Runnable::run);
+        if (!tasks.isEmpty()) {
+            builder.scheduler.addFirst(tasks);
         }
-        return index;
     }
 
-    List<BuiltSegment> segments(ShardId shard) {
-        return sorts.get(shard).stream().map(SegmentSort::result).toList();
-    }
-
-    /** The size of the blocks that wait for an epoch, on the shard that has most. */
-    long mostWaitingBytes() {
-        return sorts.keySet().stream()
-                .mapToLong(shard -> segments(shard).stream()
-                        .mapToLong(BuiltSegment::waitingBytes)
-                        .sum())
-                .max()
-                .orElse(0);
-    }
-
-    boolean isSorted() {
-        return sorts.values().stream()
-                .flatMap(List::stream)
-                .allMatch(sort -> sort.result().index() != null);
-    }
-
-    void fail(RuntimeException cause) {
-        if (!ended) {
-            failure = cause;
-            end();
+    private void review() {
+        if (closed != null && !rangeEnded && complete(closed)) {
+            rangeEnded = true;
+            dueCalls.add(builder::announce);
         }
+        if (scansLeft == 0 && complete(open) && (closed == null || rangeEnded) && !finishing) {
+            finishing = true;
+            shards.values().forEach(shard -> dueTasks.add(new FinishTask(this, shard)));
+        }
+    }
+
+    /** Takes a range in which no more pieces begin here as far as it can go. Returns whether all its rows are in runs. */
+    private boolean complete(ScanRange range) {
+        if (!range.sent && range.runningPieces == 0) {
+            range.sent = true;
+            builder.peers.forEach(peer -> dueCalls.add(message(
+                    peer, ShuffleMessage.Kind.END, range, range.messagesSent.getOrDefault(peer, 0), List.of())));
+        }
+        if (range.hasAllRows(builder.peers)) {
+            range.piles().forEach(this::sort);
+        }
+        return range.isSorted(builder.peers);
+    }
+
+    /** Every node is told the same at the start of each epoch, so they all have the same ranges. */
+    void beginEpoch(long epoch, BuildOrder order) {
+        change(() -> {
+            saving = null;
+            if (order.advances() && order.agreed().endedRanges().contains(backfill.id())) {
+                if (!rangeEnded) {
+                    throw new IllegalStateException("A range of " + backfill.id() + " was to be saved before its end");
+                }
+                saving = closed;
+                closed = null;
+                rangeEnded = false;
+            }
+            if (order.advances() && order.endsRanges() && closed == null) {
+                closed = open;
+                open = open.next(epoch);
+            }
+        });
+    }
+
+    synchronized Optional<SavedRanges> save(int shard, SavedRanges before) {
+        return Optional.ofNullable(saving).map(range -> shards.get(shard).save(range, range.points.get(shard), before));
+    }
+
+    synchronized boolean hasEndedRange() {
+        return rangeEnded;
+    }
+
+    synchronized boolean isComputed() {
+        return finishing && shards.values().stream().allMatch(shard -> shard.result != null);
+    }
+
+    void fail(Throwable cause) {
+        change(() -> {
+            List<StoreId> store = List.of(backfill.store());
+            failure = cause instanceof WorkFailure.OutOfMemory lack
+                    ? StoreFailure.indivisible(
+                            store,
+                            lack.indivisible().orElse("building it") + " needs more memory than a node has for it")
+                    : ShardGuard.attribute(store, cause);
+            stop();
+            dueCalls.add(builder::announce);
+        });
     }
 
     Optional<RuntimeException> failure() {
@@ -311,12 +331,14 @@ final class RunningBackfill {
     }
 
     void end() {
-        synchronized (this) {
-            ended = true;
-            links.values()
-                    .forEach(link -> List.copyOf(link.unacknowledgedBytes.keySet())
-                            .forEach(number -> acknowledged(link, number)));
-        }
-        chunks.close();
+        change(this::stop);
+    }
+
+    /** The scheduler drops its sorts, which frees their chunks. */
+    private void stop() {
+        ended = true;
+        links.forget();
+        ranges().flatMap(range -> range.piles().stream()).forEach(this::sort);
+        shards.values().forEach(shard -> dueCalls.add(shard::close));
     }
 }

@@ -1,12 +1,11 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.engine.row.Keys;
-
 /**
- * How far one shard's scan of one source has come.
+ * How far one shard has come in one pass.
  *
- * @param position where it goes on, or null if it has ended
+ * @param position the key at which it goes on, or null if it has ended
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record ScanPoint(byte[] position, long rowsRead) {
-    static final ScanPoint START = new ScanPoint(Keys.EMPTY, 0);
+    public static final ScanPoint START = new ScanPoint(new byte[0], 0);
 }

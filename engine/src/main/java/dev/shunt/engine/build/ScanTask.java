@@ -1,37 +1,43 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.batch.Sizes;
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.guard.BackgroundGuard;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
-import dev.shunt.engine.scan.SourceScan;
-import dev.shunt.storage.StateReader;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
-import java.util.LinkedHashMap;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkMonitor;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Scans one source on one shard, and sends what its inputs make of the rows to the shards that will hold it. */
+/**
+ * Reads one piece of a shard's scan, and sends what the inputs make of its rows to the shards that will hold it. Its first step takes
+ * the piece, and leaves a task for the next one, which another core may begin at once.
+ */
 final class ScanTask implements BuildTask {
-    private static final int PIECES_IN_A_STEP = 24;
-
     private static final long MOST_BYTES_OF_A_PART = 4 << 20;
 
     private final BulkBuilder builder;
+    private final ShardScan scan;
     private final ScanPlan plan;
-    private final ShardSnapshot snapshot;
-    private final Map<ScanPlan.Target, ShuffleWriter> writers = new LinkedHashMap<>();
+    private final long number;
+    private final NodeLimit limit;
+    private final AtomicLong allowance;
     private final BackgroundGuard guard;
-    private final StateReader state;
-    private final ScanPoint start;
-    private final Sizes sizes;
-    private SourceScan scan;
-    /** Where it could pause. Null between such places. */
-    private volatile ScanPoint point;
+    private final WorkContext work;
 
+    /** For each backfill. */
+    private final List<ScanRange> ranges = new ArrayList<>();
+
+    private List<ShuffleWriter> writers;
+    private BatchCursor rows;
+    private boolean owesNextTask;
     private int rowsAtOnce;
 
     /** The backfill whose expressions are running, unless they are those of the source. */
@@ -41,20 +47,22 @@ final class ScanTask implements BuildTask {
     private long rowsCharged;
     private long rowsReported;
 
-    ScanTask(BulkBuilder builder, ScanPlan plan, ShardSnapshot snapshot, StateReader state, ScanPoint start) {
-        this.state = state;
-        this.start = start;
-        point = start;
+    ScanTask(BulkBuilder builder, ShardScan scan, long number) {
         this.builder = builder;
-        this.plan = plan;
-        this.snapshot = snapshot;
-        sizes = builder.resources.sizes();
-        rowsAtOnce = sizes.batchRows();
-        guard = new BackgroundGuard(
-                builder.resources.limit(), () -> plan.backfills.stream().allMatch(RunningBackfill::hasEnded));
-        long bufferBytes = builder.resources.taskBytes() / plan.targets.size();
-        plan.targets.forEach(target ->
-                writers.put(target, new ShuffleWriter(target, builder.shardCount(), sizes.bufferRows(), bufferBytes)));
+        this.scan = scan;
+        this.number = number;
+        plan = scan.plan;
+        limit = builder.resources.limit();
+        allowance = builder.allowance(migration(), scan.shard);
+        guard = new BackgroundGuard(limit, () -> plan.backfills.stream().allMatch(RunningBackfill::hasEnded));
+        work = builder.resources.pool().child("a backfill's scan", limit.bytes(), new WorkMonitor() {
+            @Override
+            public void check() {
+                guard.check();
+            }
+        });
+        rowsAtOnce = work.sizes().batchRows();
+        scan.retain();
     }
 
     @Override
@@ -63,15 +71,8 @@ final class ScanTask implements BuildTask {
     }
 
     @Override
-    public boolean isReady() {
-        return start.position() == null
-                || (isPaused()
-                        ? plan.backfills.stream().anyMatch(backfill -> backfill.awaits(this))
-                        : builder.mayScan(migration(), snapshot.shard()));
-    }
-
-    private boolean isPaused() {
-        return point != null && plan.backfills.stream().anyMatch(RunningBackfill::isPausing);
+    public boolean claimStep() {
+        return allowance.get() > 0 && builder.memory.allowsScans();
     }
 
     @Override
@@ -81,113 +82,135 @@ final class ScanTask implements BuildTask {
         } catch (BackgroundGuard.Overrun overrun) {
             List<RunningBackfill> blamed = evaluating == null ? plan.backfills : List.of(evaluating);
             throw StoreFailure.indivisible(
-                    blamed.stream()
-                            .map(each -> each.backfill.target().store().id())
-                            .toList(),
-                    overrun.getMessage());
+                    blamed.stream().map(each -> each.backfill.store()).toList(), overrun.getMessage());
         }
     }
 
     private boolean advance() {
-        if (start.position() == null) {
-            return end(start.rowsRead());
+        if (rows == null) {
+            takePiece();
         }
-        if (scan == null) {
-            scan = plan.reader.open(state, snapshot.shard(), snapshot.overflowSpaces(), start.position());
-        }
-        for (int piece = 0; piece < PIECES_IN_A_STEP; piece++) {
-            if (isPaused()) {
-                report(point);
-                return true;
-            }
-            if (!builder.mayScan(migration(), snapshot.shard())) {
-                return true;
-            }
-            scan.limit(Math.min(sizes.batchRows(), builder.rowsAllowed(migration(), snapshot.shard()) / plan.price));
+        for (int count = 0; count < BATCHES_IN_A_STEP && claimStep(); count++) {
             guard.releaseResults();
-            boolean more = scan.advance(this::take);
-            charge();
-            long rowsRead = start.rowsRead() + scan.rowsRead();
-            if (!more) {
-                return end(rowsRead);
+            WeightedBatch batch = rows.next();
+            Supervision.nextRow();
+            if (batch != null && batch.size() > 0) {
+                rowsGiven += batch.size();
+                feed(batch.asBatch(), plan.readers);
             }
-            byte[] position = scan.resumesAt();
-            point = position == null ? null : new ScanPoint(position, rowsRead);
+            charge();
+            if (batch == null) {
+                end();
+                return false;
+            }
         }
+        report();
         return true;
     }
 
-    private void report(ScanPoint reached) {
-        writers.values().forEach(ShuffleWriter::flush);
-        plan.backfills.forEach(backfill -> backfill.reached(this, snapshot.shard(), plan.source, reached));
+    private void takePiece() {
+        long allowed = Math.max(1, allowance.get() / plan.price());
+        int usual = work.sizes().bufferRows();
+        PositionRange piece = scan.take(Math.min(usual, allowed), work);
+        byte[] next = scan.position();
+        for (int index = 0; index < plan.backfills.size(); index++) {
+            ranges.add(plan.backfills.get(index).pieceBegan(scan.shard, plan.passNumbers.get(index), next));
+        }
+        owesNextTask = next != null;
+        // Pieces that shared a small allowance would all end late, and no range before them.
+        if (allowed >= 4L * usual) {
+            addNextTask();
+        }
+        var capacity = new ShuffleWriter.Capacity(
+                builder.leaders.size(), 2 * usual, builder.resources.bufferBytes() / plan.targets.size());
+        writers =
+                plan.targets.stream().map(target -> writerOf(target, capacity)).toList();
+        rows = scan.read(piece, work);
     }
 
-    private boolean end(long rowsRead) {
-        report(new ScanPoint(null, rowsRead));
-        plan.backfills.forEach(RunningBackfill::scanEnded);
-        return false;
+    private ShuffleWriter writerOf(ScanPlan.Target target, ShuffleWriter.Capacity capacity) {
+        ScanRange range = ranges.get(plan.backfills.indexOf(target.backfill()));
+        return new ShuffleWriter(
+                target, capacity, byShard -> target.backfill().shuffle(range, target.part(), number, byShard));
     }
 
-    private void take(Batch rows) {
-        rowsGiven += rows.size();
-        take(rows, plan.flows);
-    }
-
-    /** In parts, if the values that are made of the rows are long. A part lets go of its values before the next. */
-    private void take(Batch rows, List<ScanPlan.CompiledFlow> flows) {
-        for (int from = 0; from < rows.size(); ) {
-            int[] wanted = IntStream.range(from, Math.min(rows.size(), from + rowsAtOnce))
-                    .toArray();
-            from += wanted.length;
-            int served = serve(rows.apart(wanted), flows);
-            if (served < flows.size()) {
-                rowsAtOnce = Math.ceilDiv(wanted.length, 4);
-                take(rows.apart(wanted), flows.subList(served, flows.size()));
-            } else if (rowsAtOnce < sizes.batchRows()) {
-                rowsAtOnce++;
-            }
+    private void addNextTask() {
+        if (owesNextTask) {
+            owesNextTask = false;
+            builder.scheduler.add(new ScanTask(builder, scan, number + 1));
         }
     }
 
-    /** Returns how many of the flows got the rows before their values took too much room. */
-    private int serve(Batch rows, List<ScanPlan.CompiledFlow> flows) {
+    private void end() {
+        writers.forEach(ShuffleWriter::flush);
+        report();
+        for (int index = 0; index < plan.backfills.size(); index++) {
+            plan.backfills
+                    .get(index)
+                    .pieceEnded(ranges.get(index), scan.shard, plan.passNumbers.get(index), rowsRead());
+        }
+        addNextTask();
+    }
+
+    /** In parts, if the values that are made of the rows are long. A part lets go of its values before the next. */
+    private void feed(Batch batch, List<ScanPlan.Reader> readers) {
+        for (int from = 0; from < batch.size(); ) {
+            int until = Math.min(batch.size(), from + rowsAtOnce);
+            int served = serve(until - from == batch.size() ? batch : part(batch, from, until), readers);
+            if (served < readers.size()) {
+                rowsAtOnce = Math.ceilDiv(until - from, 4);
+                feed(part(batch, from, until), readers.subList(served, readers.size()));
+            } else if (rowsAtOnce < work.sizes().batchRows()) {
+                rowsAtOnce++;
+            }
+            from = until;
+        }
+    }
+
+    private static Batch part(Batch batch, int from, int until) {
+        return batch.apart(IntStream.range(from, until).toArray());
+    }
+
+    /** Returns how many of the readers got the rows before their values took too much room. */
+    private int serve(Batch batch, List<ScanPlan.Reader> readers) {
         var served = new AtomicInteger();
-        Runnable all = () -> flows.forEach(flow -> {
-            evaluating = flow.owner();
-            builder.resources
-                    .limit()
-                    .trail()
-                    .mark(List.of(evaluating.backfill.target().store().id()), true);
-            List<WeightedBatch> made = flow.evaluate(rows);
+        Runnable all = () -> readers.forEach(reader -> {
+            evaluating = reader.owner();
+            limit.trail().mark(List.of(evaluating.backfill.store()), true);
+            List<WeightedBatch> made = reader.flow().apply(batch);
             Supervision.nextRow();
             for (int output = 0; output < made.size(); output++) {
-                writers.get(flow.targets().get(output)).add(made.get(output));
+                writers.get(reader.targets().get(output)).add(made.get(output));
             }
             served.incrementAndGet();
         });
-        long mostBytes =
-                Math.min(MOST_BYTES_OF_A_PART, builder.resources.limit().bytes() / 4);
-        guard.within(rows.size() == 1 ? Long.MAX_VALUE : mostBytes, all);
+        guard.within(batch.size() == 1 ? Long.MAX_VALUE : Math.min(MOST_BYTES_OF_A_PART, limit.bytes() / 4), all);
         evaluating = null;
         return served.get();
     }
 
+    /** A store's row counts once, however many runs have a part in it. */
+    private long rowsRead() {
+        return plan.source.isJoin() ? work.rowsRead() : rowsGiven;
+    }
+
     /** A join that multiplies rows is charged for what it gives, as that is then most of the work. */
     private void charge() {
-        long rows = Math.max(scan.rowsRead(), rowsGiven);
-        var read = new ScanCount(0, scan.rowsRead() - rowsReported);
+        long due = Math.max(rowsRead(), rowsGiven);
+        allowance.addAndGet((rowsCharged - due) * plan.price());
+        rowsCharged = due;
+    }
+
+    private void report() {
+        var read = new ScanCount(0, rowsRead() - rowsReported);
+        rowsReported += read.read();
         plan.backfills.forEach(backfill -> backfill.count(plan.fills, read));
-        builder.scanned(migration(), snapshot.shard(), plan.fills, read.read(), (rows - rowsCharged) * plan.price);
-        rowsReported = scan.rowsRead();
-        rowsCharged = rows;
+        builder.scanned(plan.fills, read.read());
     }
 
     @Override
     public void close() {
-        try (SourceScan _ = scan) {
-            writers.clear();
-        } finally {
-            snapshot.release();
-        }
+        work.close();
+        scan.release();
     }
 }

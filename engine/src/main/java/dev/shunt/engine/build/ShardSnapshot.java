@@ -1,41 +1,20 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.program.BackfillId;
-import dev.shunt.storage.StateSnapshot;
-import dev.shunt.topology.ShardId;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Trace;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ToIntBiFunction;
 
 /**
- * A shard as it stood before the epoch that started some backfills. It is closed by the last scan that uses it.
+ * What one shard hands to a backfill that starts, or goes on after a failover. The backfill closes the two stores of runs.
  *
- * @param overflowSpaces takes a store and the id of one of its extremes
- * @param resumed what the state holds of those backfills that go on from an earlier snapshot
+ * @param now the states of the stores that it reads, and of its own if it stops that, before the epoch in which it first started
+ * @param before those of the stores that its held inputs read, when the migration began
+ * @param temporaryRuns for runs that no checkpoint will hold
  */
 public record ShardSnapshot(
-        ShardId shard,
-        StateSnapshot state,
-        ToIntBiFunction<StoreId, Integer> overflowSpaces,
-        Map<BackfillId, SavedRanges> resumed,
-        AtomicInteger users) {
-    public ShardSnapshot(
-            ShardId shard,
-            StateSnapshot state,
-            ToIntBiFunction<StoreId, Integer> overflowSpaces,
-            Map<BackfillId, SavedRanges> resumed) {
-        this(shard, state, overflowSpaces, resumed, new AtomicInteger(1));
-    }
-
-    ShardSnapshot retain() {
-        users.incrementAndGet();
-        return this;
-    }
-
-    void release() {
-        if (users.decrementAndGet() == 0) {
-            state.close();
-        }
-    }
-}
+        Map<StoreId, Map<String, Trace>> now,
+        Map<StoreId, Map<String, Trace>> before,
+        SavedRanges saved,
+        RunStore runs,
+        RunStore temporaryRuns) {}

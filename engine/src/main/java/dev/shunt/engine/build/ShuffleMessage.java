@@ -9,35 +9,38 @@ import java.util.List;
 /**
  * What nodes tell each other of one backfill. Messages may come early, late, twice or out of order.
  *
- * @param epoch the one that started the backfill
- * @param number counts a sender's ROWS from 0. An END has how many there were, and an ACKNOWLEDGEMENT which one was stored
+ * @param epoch the one that began the sender's latest range. The message waits until the receiver has begun it too
+ * @param range the epoch that began the range that it is a part of
+ * @param number counts a sender's ROWS from 0. An END has how many the range had, and an ACKNOWLEDGEMENT which one found room
  */
-record ShuffleMessage(Kind kind, long epoch, BackfillId backfill, int number, List<Part> parts) {
+record ShuffleMessage(Kind kind, long epoch, long range, BackfillId backfill, int number, List<Rows> rows) {
     enum Kind {
         ROWS,
         END,
         ACKNOWLEDGEMENT
     }
 
-    record Part(int segment, int shard, byte[] chunk) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    record Rows(int part, int shard, byte[] packed) {}
 
-    int chunkBytes() {
-        return parts.stream().mapToInt(part -> part.chunk.length).sum();
+    int bytes() {
+        return rows.stream().mapToInt(some -> some.packed.length).sum();
     }
 
     @SuppressWarnings("EnumOrdinal") // Nodes that differ in these refuse each other's wire format.
     byte[] encode() {
-        var out = new ByteWriter(64 + 32 * parts.size() + chunkBytes());
+        var out = new ByteWriter(64 + 16 * rows.size() + bytes());
         out.writeByte(kind.ordinal());
         out.writeVarLong(epoch);
+        out.writeVarLong(range);
         out.writeVarLong(backfill.store());
         out.writeVarLong(backfill.fill());
         out.writeVarLong(number);
-        for (Part part : parts) {
-            out.writeVarLong(part.segment);
-            out.writeVarLong(part.shard);
-            out.writeVarLong(part.chunk.length);
-            out.writeBytes(part.chunk);
+        for (Rows some : rows) {
+            out.writeVarLong(some.part);
+            out.writeVarLong(some.shard);
+            out.writeVarLong(some.packed.length);
+            out.writeBytes(some.packed);
         }
         return out.toByteArray();
     }
@@ -47,11 +50,12 @@ record ShuffleMessage(Kind kind, long epoch, BackfillId backfill, int number, Li
         var message = new ShuffleMessage(
                 Kind.values()[in.readByte()],
                 in.readVarLong(),
+                in.readVarLong(),
                 new BackfillId(in.readVarInt(), in.readVarInt()),
                 in.readVarInt(),
                 new ArrayList<>());
         while (in.hasRemaining()) {
-            message.parts.add(new Part(in.readVarInt(), in.readVarInt(), in.readBytes(in.readVarInt())));
+            message.rows.add(new Rows(in.readVarInt(), in.readVarInt(), in.readBytes(in.readVarInt())));
         }
         return message;
     }

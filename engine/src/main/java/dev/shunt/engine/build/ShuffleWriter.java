@@ -3,32 +3,29 @@ package dev.shunt.engine.build;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.PartShape;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Buffers one scan's rows for one segment, and then cuts them into a packed chunk for each shard. */
+/** Gathers what one piece of a scan adds to one part, adds it up if that pays, and cuts it into a batch for each shard. */
 final class ShuffleWriter {
-    private static final long MOST_BUFFERED_BYTES = 8 << 20;
-
-    /** After adding up rows has saved less than a third, so many buffers are sent as they are. */
-    private static final int BUFFERS_NOT_TRIED = 7;
+    /** After adding up rows has saved less than a third, so many buffers of that part are sent as they are. */
+    private static final int BUFFERS_NOT_TRIED = 15;
 
     private final ScanPlan.Target target;
     private final PartShape shape;
-    private final int shardCount;
-    private final int mostRows;
-    private final long mostBytes;
+    private final Capacity capacity;
+    private final Consumer<WeightedBatch[]> shuffle;
     private final List<WeightedBatch> pieces = new ArrayList<>();
     private int rowCount;
     private long bytes;
-    private int buffersToSkip;
 
-    ShuffleWriter(ScanPlan.Target target, int shardCount, int mostRows, long mostBytes) {
-        this.mostRows = mostRows;
+    record Capacity(int shardCount, int rows, long bytes) {}
+
+    ShuffleWriter(ScanPlan.Target target, Capacity capacity, Consumer<WeightedBatch[]> shuffle) {
         this.target = target;
-        this.shape = target.backfill().backfill.shapes().get(target.segment());
-        this.shardCount = shardCount;
-        this.mostBytes = Math.min(MOST_BUFFERED_BYTES, mostBytes);
+        this.shape = target.backfill().parts.get(target.part());
+        this.capacity = capacity;
+        this.shuffle = shuffle;
     }
 
     void add(WeightedBatch rows) {
@@ -36,7 +33,7 @@ final class ShuffleWriter {
             pieces.add(rows);
             rowCount += rows.size();
             bytes += rows.heapBytes();
-            if (rowCount >= mostRows || bytes >= mostBytes) {
+            if (rowCount >= capacity.rows || bytes >= capacity.bytes) {
                 flush();
             }
         }
@@ -51,18 +48,14 @@ final class ShuffleWriter {
         rowCount = 0;
         bytes = 0;
         // Whole rows seldom meet, unless one retracts another, as in a patch.
-        if ((!shape.accumulators().isEmpty() || rows.hasNegativeWeight()) && buffersToSkip-- <= 0) {
+        if ((!shape.accumulators().isEmpty() || rows.hasNegativeWeight())
+                && target.buffersToSkip().getAndDecrement() <= 0) {
             int before = rows.size();
             rows = shape.rows().consolidate(rows);
-            buffersToSkip = 3L * rows.size() > 2L * before ? BUFFERS_NOT_TRIED : 0;
+            target.buffersToSkip().set(3L * rows.size() > 2L * before ? BUFFERS_NOT_TRIED : 0);
         }
-        target.backfill().send(target.segment(), partition(rows));
-    }
-
-    /** A chunk for each shard, or null where it gets no row. */
-    private byte[][] partition(WeightedBatch rows) {
-        return Arrays.stream(shape.rows().partition(rows, shardCount))
-                .map(part -> part == null ? null : part.pack())
-                .toArray(byte[][]::new);
+        if (rows.size() > 0) {
+            shuffle.accept(shape.rows().partition(rows, capacity.shardCount));
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class TaskScheduler {
     private final BuildResources resources;
     /** By migration. The one that was served last comes last. */
-    private final SequencedMap<Integer, Set<BuildTask>> tasks = new LinkedHashMap<>();
+    private final SequencedMap<Integer, SequencedSet<BuildTask>> tasks = new LinkedHashMap<>();
 
     private final Set<BuildTask> running = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -31,9 +32,21 @@ final class TaskScheduler {
 
     void add(BuildTask task) {
         synchronized (this) {
-            tasks.computeIfAbsent(task.migration(), _ -> new LinkedHashSet<>()).add(task);
+            queueOf(task).addLast(task);
         }
         wake();
+    }
+
+    /** For tasks that free memory, or that are all that a backfill still needs. */
+    void addFirst(List<BuildTask> urgent) {
+        synchronized (this) {
+            urgent.forEach(task -> queueOf(task).addFirst(task));
+        }
+        wake();
+    }
+
+    private SequencedSet<BuildTask> queueOf(BuildTask task) {
+        return tasks.computeIfAbsent(task.migration(), _ -> new LinkedHashSet<>());
     }
 
     void wake() {
@@ -71,7 +84,7 @@ final class TaskScheduler {
                 if (closed || task.owners().stream().allMatch(RunningBackfill::hasEnded)) {
                     each.remove();
                     dropped.add(task);
-                } else if (task.isReady()) {
+                } else if (task.claimStep()) {
                     return Optional.of(task);
                 }
             }
@@ -84,12 +97,9 @@ final class TaskScheduler {
         boolean more = false;
         try {
             trail.mark(
-                    task.owners().stream()
-                            .map(owner -> owner.backfill.target().store().id())
-                            .toList(),
-                    true);
-            more = !isClosed() && task.step();
-        } catch (RuntimeException failure) {
+                    task.owners().stream().map(owner -> owner.backfill.store()).toList(), true);
+            more = task.step();
+        } catch (RuntimeException | StackOverflowError | AssertionError failure) {
             task.owners().forEach(owner -> owner.fail(failure));
         } finally {
             trail.mark(List.of(), true);
@@ -104,10 +114,6 @@ final class TaskScheduler {
             }
         }
         wake();
-    }
-
-    private synchronized boolean isClosed() {
-        return closed;
     }
 
     /** Completes once every task is closed. */

@@ -174,7 +174,7 @@ public final class ShardGuard implements WorkMonitor {
     }
 
     /** A failure of the disk is the node's and not the stores', so it passes through. */
-    private static RuntimeException attribute(List<StoreId> stores, Throwable failure) {
+    public static RuntimeException attribute(List<StoreId> stores, Throwable failure) {
         return switch (failure) {
             case StoreFailure _,
                     StorageException _,

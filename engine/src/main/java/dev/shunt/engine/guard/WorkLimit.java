@@ -15,12 +15,7 @@ public record WorkLimit(long ordinarySteps, long excessSteps) {
     /** A write may retract one entry and insert another, each of a few hundred bytes. */
     private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
 
-    /** A migration's piece is sized by the time that it takes, so this is only for rows that fan out unforeseen. */
-    private static final int STEPS_PER_APPLIED_ROW = 2 * STEPS_PER_ENTRY;
-
-    /** {@code rowsApplied} is how many a node may apply for migrations. */
-    public static WorkLimit of(long rowsWritten, long rowsApplied, long excessEntries) {
-        return new WorkLimit(
-                rowsWritten * STEPS_PER_WRITE + rowsApplied * STEPS_PER_APPLIED_ROW, excessEntries * STEPS_PER_ENTRY);
+    public static WorkLimit of(long rowsWritten, long excessEntries) {
+        return new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY);
     }
 }

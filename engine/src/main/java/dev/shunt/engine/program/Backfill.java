@@ -1,75 +1,67 @@
 package dev.shunt.engine.program;
 
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.operator.BatchInput;
-import dev.shunt.operator.PartShape;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * All that one store is still owed: the rows that the sources of some of its inputs already have. It is one stage of a
- * migration, and its store gets it as a whole or not at all.
+ * All that one store is still owed. It is one stage of a migration, and its store gets it as a whole or not at all.
  *
- * @param inputs one for each input and each segment that the input adds to
- * @param shapes the segments that it builds
- * @param asChanges whether the store must take the result as changes. Otherwise the segments are simply put under it
+ * <p>An input that has a fill is owed all of its source's rows. A <em>held</em> input has none, but reads what another backfill will
+ * change, as below a patch. It stands still from the migration's start, and is owed all that its source has gained and lost since.
+ *
  * @param awaited the backfills that must be done before its sources are whole
- * @param reaches the other stores that its result reaches as changes
  */
 public record Backfill(
-        BackfillId id,
-        StoreNode.Derived target,
+        BackfillId id, StoreNode.Derived target, Set<StoreInput> held, List<Pass> passes, Set<BackfillId> awaited) {
 
-        List<BatchInput> inputs,
-        List<PartShape> shapes,
-        boolean asChanges,
-        Set<BackfillId> awaited,
-        Set<StoreId> reaches) {
-    static List<Backfill> allOf(List<StoreNode> nodes) {
-        var order = new BackfillOrder(
-                new Dataflow(nodes.stream().map(StoreNode::store).toList()));
-        var backfills = new ArrayList<Backfill>();
-        for (StoreNode node : nodes) {
-            order.idOf(node.store().id()).ifPresent(id -> {
-                var target = (StoreNode.Derived) node;
-                List<BatchInput> inputs = BackfillOrder.owed(target.store()).stream()
-                        .flatMap(input -> target.operator().inputs(input).stream())
-                        .toList();
-                List<PartShape> shapes =
-                        inputs.stream().map(BatchInput::shape).distinct().toList();
-                backfills.add(new Backfill(
-                        id,
-                        target,
-                        inputs,
-                        shapes,
-                        order.isTakenAsChanges(id),
-                        order.awaitedBy(id),
-                        order.reachedBy(id)));
-            });
+    /** One way through a source, on each shard: through all its rows, or only those that differ from the migration's start. */
+    public record Pass(Source source, boolean whole) {
+        public static Pass of(StoreInput input) {
+            return new Pass(input.flow().source(), input.fill().isPresent());
         }
-        return backfills;
     }
 
-    public boolean owes(StoreInput input) {
-        return input.fill().isPresent();
-    }
-
-    /** Each is scanned once on each shard. */
-    public List<Source> sources() {
-        return inputs.stream()
-                .map(input -> input.input().flow().source())
-                .distinct()
+    /** Each comes after those that it awaits. */
+    static List<Backfill> allOf(List<StoreNode> nodes) {
+        var order = new BackfillOrder(nodes.stream().map(StoreNode::store).toList());
+        return nodes.stream()
+                .flatMap(node -> order.debtOf(node.store().id()).stream().map(debt -> {
+                    var target = (StoreNode.Derived) node;
+                    List<Pass> passes = target.store().inputs().stream()
+                            .filter(debt::includes)
+                            .map(Pass::of)
+                            .distinct()
+                            .toList();
+                    return new Backfill(debt.id(), target, debt.held(), passes, debt.awaited());
+                }))
                 .toList();
     }
 
+    public StoreId store() {
+        return target.store().id();
+    }
+
+    /** Whether the input's changes reach the store only through this backfill. */
+    public boolean owes(StoreInput input) {
+        return input.fill().isPresent() || held.contains(input);
+    }
+
+    public Stream<StoreInput> inputs() {
+        return target.store().inputs().stream().filter(this::owes);
+    }
+
+    /** Whether no epoch writes the store before the backfill is attached. */
+    public boolean stopsItsStore() {
+        return target.store().inputs().stream()
+                .allMatch(input -> owes(input) || input.flow().source() instanceof Source.Unit);
+    }
+
     public IntStream fills() {
-        return inputs.stream()
-                .mapToInt(input -> input.input().fill().getAsInt())
-                .distinct();
+        return inputs().flatMapToInt(input -> input.fill().stream()).distinct();
     }
 }

@@ -1,6 +1,5 @@
 package dev.shunt.engine.program;
 
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -13,100 +12,85 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 
 /**
- * Finds which backfills wait for which, and whose results must be taken as changes.
- *
- * <p>Putting a segment under a store tells nobody. That is right only if what it fills was empty, and each reader of
- * that is itself a backfill which starts later. A fork's patch is the usual case in which neither holds.
+ * Finds which stores have a backfill, and which backfills wait for which. Attaching rows to a store tells none of its readers, so each
+ * of those has a backfill too, which starts later.
  */
 final class BackfillOrder {
+    /** As in a {@link Backfill}. */
+    record Debt(BackfillId id, Set<StoreInput> held, Set<BackfillId> awaited) {
+        boolean includes(StoreInput input) {
+            return input.fill().isPresent() || held.contains(input);
+        }
+    }
+
     private final Map<StoreId, Store> stores = new HashMap<>();
-    private final Map<StoreId, BackfillId> ids = new HashMap<>();
+    private final Map<StoreId, Debt> debts = new LinkedHashMap<>();
 
-    /** For each store, the backfills of other stores whose results will yet reach it as changes. */
-    private final Map<StoreId, Set<BackfillId>> arriving = new HashMap<>();
-
-    private final Map<BackfillId, Set<BackfillId>> awaited = new HashMap<>();
-    private final Set<BackfillId> asChanges = new HashSet<>();
-
-    BackfillOrder(Dataflow dataflow) {
-        for (Store store : dataflow.stores()) {
+    BackfillOrder(List<Store> all) {
+        for (Store store : all) {
             stores.put(store.id(), store);
-            arriving.put(store.id(), new HashSet<>());
-            if (store instanceof Store.Derived derived) {
+            // A twin reads only what was complete when it was forked.
+            if (store instanceof Store.Derived derived && !StoreId.isTwin(store.id())) {
                 add(derived);
             }
         }
     }
 
-    static List<StoreInput> owed(Store.Derived store) {
-        return store.inputs().stream().filter(input -> input.fill().isPresent()).toList();
+    Optional<Debt> debtOf(StoreId store) {
+        return Optional.ofNullable(debts.get(store));
     }
 
-    Optional<BackfillId> idOf(StoreId store) {
-        return Optional.ofNullable(ids.get(store));
-    }
-
-    Set<BackfillId> awaitedBy(BackfillId backfill) {
-        return awaited.get(backfill);
-    }
-
-    boolean isTakenAsChanges(BackfillId backfill) {
-        return asChanges.contains(backfill);
-    }
-
-    Set<StoreId> reachedBy(BackfillId backfill) {
-        return arriving.keySet().stream()
-                .filter(store -> arriving.get(store).contains(backfill))
-                .collect(Collectors.toSet());
-    }
-
-    /** The changes of its inputs without a fill wait in no buffer. */
-    boolean mixesBuiltRowsWithWrites(StoreId id) {
-        return stores.get(id) instanceof Store.Derived store
-                && store.inputs().stream().anyMatch(input -> input.fill().isEmpty())
-                && (!arriving.get(id).isEmpty() || asChanges.contains(ids.get(id)));
+    List<BackfillId> ids() {
+        return debts.values().stream().map(Debt::id).toList();
     }
 
     private void add(Store.Derived store) {
-        Set<BackfillId> waits = new HashSet<>();
-        boolean startsEmpty = store.forkOf().isEmpty();
+        var awaited = new HashSet<BackfillId>();
+        var held = new HashSet<StoreInput>();
         for (StoreInput input : store.inputs()) {
-            boolean live = input.fill().isEmpty();
-            Set<BackfillId> found = live ? arriving.get(store.id()) : waits;
-            forEachStoreRead(input.flow(), (read, columns) -> {
-                found.addAll(arriving.get(read));
-                if (ids.containsKey(read) && isOwed((Store.Derived) stores.get(read), columns)) {
-                    found.add(ids.get(read));
-                    if (live) {
-                        asChanges.add(ids.get(read));
+            forEachStoreRead(input.flow(), (read, accumulators) -> {
+                if (isOwed(read, accumulators)) {
+                    awaited.add(debts.get(read).id);
+                    if (input.fill().isEmpty()) {
+                        held.add(input);
                     }
                 }
             });
-            startsEmpty &= !live || !isOwed(store, input.accumulators());
         }
-        Optional<BackfillId> backfill = BackfillId.of(store);
-        if (backfill.isPresent()) {
-            BackfillId id = backfill.get();
-            ids.put(store.id(), id);
-            awaited.put(id, waits);
-            if (!startsEmpty || !store.takesSegments()) {
-                asChanges.add(id);
-            }
+        OptionalInt own = store.inputs().stream()
+                .flatMapToInt(input -> input.fill().stream())
+                .min();
+        OptionalInt fill = own.isPresent()
+                ? own
+                : awaited.stream().mapToInt(BackfillId::fill).min();
+        if (fill.isEmpty()) {
+            return;
         }
+        // An operator may read the rows that it is given. No epoch has the time for that, so a fork stands still
+        // altogether, and gets
+        // them in the background.
+        if (store.forkOf().isPresent()) {
+            store.inputs().stream().filter(input -> input.fill().isEmpty()).forEach(held::add);
+        }
+        debts.put(store.id(), new Debt(new BackfillId(store.id().number(), fill.getAsInt()), held, awaited));
     }
 
-    /** Whether the store's backfill changes what a reader of these accumulators sees. Only groups have several parts. */
-    private static boolean isOwed(Store.Derived store, List<Integer> accumulators) {
-        return !(store instanceof Store.Groups)
-                || owed(store).stream().anyMatch(input -> !Collections.disjoint(input.accumulators(), accumulators));
+    /** Whether a backfill changes what a reader of these accumulators sees. Only groups have several parts. */
+    private boolean isOwed(StoreId store, List<Integer> accumulators) {
+        return debts.containsKey(store)
+                && (!(stores.get(store) instanceof Store.Groups groups)
+                        || groups.inputs().stream()
+                                .anyMatch(input -> !Collections.disjoint(input.accumulators(), accumulators)
+                                        && debts.get(store).includes(input)));
     }
 
     private void forEachStoreRead(Flow flow, BiConsumer<StoreId, List<Integer>> action) {
@@ -133,7 +117,7 @@ final class BackfillOrder {
 
     /** The first accumulator decides which groups have a row, so every reader depends on it. */
     private List<Integer> accumulatorsRead(StoreId store, List<Expression> expressions) {
-        if (!ids.containsKey(store) || !(stores.get(store) instanceof Store.Groups groups)) {
+        if (!debts.containsKey(store) || !(stores.get(store) instanceof Store.Groups groups)) {
             return List.of();
         }
         var columns = new BitSet();

@@ -1,23 +1,20 @@
 package dev.shunt.engine.shard;
 
-import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BulkBuilder;
 import dev.shunt.engine.build.ShardSnapshot;
-import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
-import java.util.List;
+import dev.shunt.topology.ShardId;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * What one epoch does for the backfills on a node's shards.
  *
- * @param scans takes each shard's snapshot, if any backfill starts
+ * @param scans takes each shard's snapshots, if any backfill starts
  */
 public record BuildStep(
-        BuildOrder order,
         BulkBuilder builder,
-        List<Backfill> starting,
         Set<BackfillId> attaching,
-
-        Consumer<ShardSnapshot> scans) {}
+        Set<BackfillId> starting,
+        BiConsumer<ShardId, Map<BackfillId, ShardSnapshot>> scans) {}

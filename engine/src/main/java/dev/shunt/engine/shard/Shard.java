@@ -73,7 +73,8 @@ public final class Shard {
         Map<Integer, Long> writtenBefore = migrationWrites();
         ShardGuard guard = epoch.forShard(id);
         try {
-            return new ShardEpoch(this, program, backfills.begin(step, guard.unlimited()), guard, writtenBefore);
+            backfills.begin(step, guard.unlimited()).forEach(this::countWritten);
+            return new ShardEpoch(this, program, backfills, guard, writtenBefore);
         } catch (StoreFailure failure) {
             throw failure.inBackfill();
         }

@@ -1,17 +1,106 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.ShardSnapshot;
+import dev.shunt.engine.guard.ShardGuard;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** All the backfills of one shard. None of them makes any progress yet. */
+/** All the backfills of one shard, and the spaces that they keep in its state. */
 public final class ShardBackfills {
-    ShardBackfills(ShardId id, ShardState state) {}
+    private final ShardId shard;
+    private final ShardState state;
 
-    void adopt(Program program) {}
+    /** By their stores' {@link StoreNode#index indexes}. */
+    private final Map<Integer, ShardBackfill> backfills = new TreeMap<>();
 
-    BackfillEpoch begin(BuildStep step, WorkContext work) {
-        return new BackfillEpoch();
+    ShardBackfills(ShardId shard, ShardState state) {
+        this.shard = shard;
+        this.state = state;
+    }
+
+    /** Once the stores' own spaces are those of the program. */
+    void adopt(Program program) {
+        var known = new HashMap<BackfillId, ShardBackfill>();
+        backfills.values().forEach(own -> known.put(own.id(), own));
+        backfills.clear();
+        long cohort = program.backfills().stream()
+                .map(Backfill::id)
+                .filter(id -> state.note(ShardBackfill.home(id)).isEmpty())
+                .mapToLong(BackfillId::number)
+                .min()
+                .orElse(0);
+        var wanted = new HashSet<Space>();
+        for (Backfill backfill : program.backfills()) {
+            ShardBackfill own = known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, cohort));
+            own.recompiled(backfill);
+            backfills.put(backfill.target().index(), own);
+            wanted.addAll(own.spaces());
+        }
+        state.heldSpaces().stream()
+                .filter(space -> ShardBackfill.isOfABackfill(space) && !wanted.contains(space))
+                .toList()
+                .forEach(state::drop);
+    }
+
+    /** Backfills start and are attached on all shards at once, so any shard can answer for all. */
+    public ShardBackfill of(Backfill backfill) {
+        return backfills.get(backfill.target().index());
+    }
+
+    /**
+     * Comes before an epoch's writes. It attaches first, so that the snapshots of the backfills that start have those rows.
+     *
+     * @return the rows that it has attached, by their store's number
+     */
+    Map<Integer, Long> begin(BuildStep step, WorkContext work) {
+        var attached = new TreeMap<Integer, Long>();
+        var snapshots = new TreeMap<BackfillId, ShardSnapshot>();
+        for (ShardBackfill own : backfills.values()) {
+            BackfillId id = own.id();
+            if (step.attaching().contains(id)) {
+                ShardGuard.runUntimed(
+                        List.of(new StoreId(id.store())),
+                        () -> attached.put(id.store(), own.attach(step.builder().result(id, shard), work)));
+            } else if (own.phase() == ShardBackfill.Phase.RUNNING) {
+                step.builder().save(id, shard, own.saved()).ifPresent(own::save);
+            }
+        }
+        for (ShardBackfill own : backfills.values()) {
+            if (step.starting().contains(own.id())) {
+                snapshots.put(own.id(), own.start());
+            }
+        }
+        if (!snapshots.isEmpty()) {
+            step.scans().accept(shard, snapshots);
+        }
+        return attached;
+    }
+
+    /** Whether the inputs that a store's backfill owes are to be given their changes. */
+    boolean wantsChanges(StoreNode.Derived store) {
+        return backfills.get(store.index()).phase() != ShardBackfill.Phase.WAITING;
+    }
+
+    /** Takes an epoch's changes of those inputs, and returns the ones that the store is to apply now. */
+    Map<String, Trace> admit(StoreNode.Derived store, Map<String, Trace> arrived, WorkContext work) {
+        ShardBackfill own = backfills.get(store.index());
+        if (arrived.isEmpty() || own.phase() == ShardBackfill.Phase.ATTACHED) {
+            return arrived;
+        }
+        own.buffer(arrived, work);
+        return Map.of();
     }
 }

@@ -37,7 +37,7 @@ public final class ShardEpoch {
 
     private final Shard shard;
     private final Program program;
-    private final BackfillEpoch backfills;
+    private final ShardBackfills backfills;
     private final ShardGuard guard;
     private final Outgoing outgoing;
     private final Map<Integer, Long> writtenBefore;
@@ -57,7 +57,11 @@ public final class ShardEpoch {
     private long rowsChanged;
 
     ShardEpoch(
-            Shard shard, Program program, BackfillEpoch backfills, ShardGuard guard, Map<Integer, Long> writtenBefore) {
+            Shard shard,
+            Program program,
+            ShardBackfills backfills,
+            ShardGuard guard,
+            Map<Integer, Long> writtenBefore) {
         this.shard = shard;
         this.program = program;
         this.backfills = backfills;
@@ -290,9 +294,9 @@ public final class ShardEpoch {
         if (runs != null) {
             runs.close();
         }
-        backfills.rowsAttached().forEach(shard::countWritten);
+
         Map<Integer, Long> written = shard.migrationWrites();
         written.replaceAll((store, total) -> total - writtenBefore.get(store));
-        return new ShardReport(shard.checks.failures(guard.unlimited()), written, rowsChanged, 0);
+        return new ShardReport(shard.checks.failures(guard.unlimited()), written, rowsChanged);
     }
 }

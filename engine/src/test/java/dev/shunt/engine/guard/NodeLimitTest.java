@@ -157,7 +157,7 @@ class NodeLimitTest {
     @Test
     void soItIsOnANodeWithManyCoresThoughOnlyOneWouldWork() {
         apply("SELECT count(*) FROM t a JOIN t b ON a.n = b.n AND a.id <> b.id");
-        engine.limitWork(WorkLimit.of(6_000, 0, 64 * 500_000));
+        engine.limitWork(WorkLimit.of(6_000, 64 * 500_000));
 
         assertStopped(() -> write(6_000, id -> row(id, 0, "")));
     }
@@ -171,7 +171,7 @@ class NodeLimitTest {
         int rows = 20_000;
         var nanos = new AtomicLong();
         ShardGuard shard = new EpochGuard(
-                        WorkLimit.of(rows, 0, 1_000_000),
+                        WorkLimit.of(rows, 1_000_000),
                         NodeLimit.of(1 << 30, ThreadMeter.of(nanos::get, () -> 0)),
                         WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD))
                 .forShard(new ShardId(0));

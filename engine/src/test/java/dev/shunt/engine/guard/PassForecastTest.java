@@ -77,7 +77,7 @@ class PassForecastTest {
 
     private void pass(int costlyViews, IntUnaryOperator microsOfRow) {
         ShardGuard shard = new EpochGuard(
-                        WorkLimit.of(ROWS, 0, 1_000_000),
+                        WorkLimit.of(ROWS, 1_000_000),
                         NodeLimit.of(1 << 30, ThreadMeter.of(() -> nanos, () -> 0)),
                         WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD))
                 .forShard(new ShardId(0));

@@ -1,0 +1,70 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.trace.Trace;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Does all that one shard's runs need before they can be attached, so that the epoch has no row to read. */
+final class FinishTask implements BuildTask {
+    private final RunningBackfill owner;
+    private final BuiltShard shard;
+    private final WorkContext work;
+    private final Map<String, RunMerge> merges = new TreeMap<>();
+    private final Map<String, Trace> parts = new TreeMap<>();
+    private final BatchCursor steps;
+    private StoreOperator.Update update;
+
+    FinishTask(RunningBackfill owner, BuiltShard shard) {
+        this.owner = owner;
+        this.shard = shard;
+        work = owner.newWork();
+        shard.parts().forEach((name, trace) -> merges.put(name, new RunMerge(trace, shard.snapshot.runs(), work)));
+        var all = new ArrayList<Supplier<BatchCursor>>();
+        merges.values().forEach(merge -> all.add(() -> merge));
+        all.add(this::giveToStore);
+        steps = BatchCursors.inTurn(all);
+    }
+
+    private BatchCursor giveToStore() {
+        merges.forEach((name, merge) -> parts.put(name, merge.merged()));
+        parts.values().removeIf(trace -> trace.runs().isEmpty());
+        Backfill backfill = owner.backfill;
+        if (!backfill.stopsItsStore() || parts.isEmpty()) {
+            return () -> null;
+        }
+        update = backfill.target()
+                .operator()
+                .attach(shard.snapshot.now().get(backfill.store()), parts, shard.snapshot.runs(), work);
+        return update;
+    }
+
+    @Override
+    public List<RunningBackfill> owners() {
+        return List.of(owner);
+    }
+
+    @Override
+    public boolean step() {
+        for (int batch = 0; batch < BATCHES_IN_A_STEP; batch++) {
+            if (steps.next() == null) {
+                long rows = BuiltRuns.rowsIn(parts);
+                shard.result = new BuiltRuns(update == null ? parts : update.after(), update != null, rows);
+                owner.finished();
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        work.close();
+    }
+}

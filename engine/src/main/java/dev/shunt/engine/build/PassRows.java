@@ -1,0 +1,152 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Trace;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What one pass gives on one shard, for any range of its source's keys. Any threads may read it. */
+sealed interface PassRows {
+    /** A row that is looked up twice and sorted costs about as much as scanning so many twice. */
+    int SCANNED_FOR_ONE_LOOKED_UP = 2;
+
+    /** Ranges of about so many stored rows. */
+    List<PositionRange> split(PositionRange range, long rows, WorkContext work);
+
+    BatchCursor read(PositionRange piece, WorkContext work);
+
+    /**
+     * @param resumes whether an earlier generation has done some of the keys
+     * @param shared for what all pieces use
+     */
+    static PassRows open(
+            ScanPlan plan, int shard, ShardSnapshot snapshot, boolean resumes, long bufferBytes, WorkContext shared) {
+        ScannedSource scanned = plan.source;
+        if (scanned.source instanceof Source.Unit && (shard != 0 || !plan.pass.whole())) {
+            return new Whole(StoreRows.NONE, scanned.columns);
+        }
+        if (plan.pass.whole()) {
+            return new Whole(scanned.rows(snapshot.now(), shared), scanned.columns);
+        }
+        var stores = new LinkedHashMap<StoreId, StoreDifference>();
+        scanned.stores.forEach((id, node) -> stores.put(
+                id,
+                new StoreDifference(
+                        node.store(),
+                        node.operator(),
+                        snapshot.before().get(id),
+                        snapshot.now().get(id))));
+        long unshared = stores.values().stream()
+                .mapToLong(StoreDifference::unsharedRows)
+                .sum();
+        if (unshared == 0) {
+            return new Whole(StoreRows.NONE, scanned.columns);
+        }
+        if (scanned.source instanceof Source.FedValues(StoreId id, int _)) {
+            // They are the plain sum of their runs, so those that both snapshots have cancel.
+            return new Rescanned(
+                    scanned.rows(Map.of(id, stores.get(id).onlyAfter), shared),
+                    scanned.rows(Map.of(id, stores.get(id).onlyBefore), shared),
+                    scanned.columns,
+                    Integer.MAX_VALUE);
+        }
+        int keyWidth = switch (scanned.source) {
+            case Source.Joined join -> join.keyWidth();
+            case Source.LookedUp lookups -> keyWidthOf(lookups.rows().store(), scanned);
+            case Source.Stored(StoreId id) -> keyWidthOf(id, scanned);
+            case Source.Unit _, Source.FedValues _ -> 0;
+        };
+        long stored = stores.keySet().stream()
+                .flatMap(id -> snapshot.now().get(id).values().stream())
+                .mapToLong(Trace::storedRows)
+                .sum();
+        // The changes of a lookup cannot be cut by the keys of the rows that they touch.
+        boolean inOnePiece = scanned.source instanceof Source.LookedUp;
+        if (unshared * SCANNED_FOR_ONE_LOOKED_UP > stored || (inOnePiece && resumes)) {
+            return new Rescanned(
+                    scanned.rows(snapshot.now(), shared),
+                    scanned.rows(snapshot.before(), shared),
+                    scanned.columns,
+                    keyWidth);
+        }
+        return new Touched(
+                scanned,
+                stores,
+                inOnePiece ? StoreRows.NONE : scanned.rows(snapshot.now(), shared),
+                keyWidth,
+                snapshot.temporaryRuns(),
+                bufferBytes);
+    }
+
+    private static int keyWidthOf(StoreId store, ScannedSource scanned) {
+        return scanned.stores.get(store).store().keyColumns().size();
+    }
+
+    /** All of a source's rows. */
+    record Whole(StoreRows rows, BitSet columns) implements PassRows {
+        @Override
+        public List<PositionRange> split(PositionRange range, long size, WorkContext work) {
+            return rows.split(range, Integer.MAX_VALUE, size, work);
+        }
+
+        @Override
+        public BatchCursor read(PositionRange piece, WorkContext work) {
+            return rows.read(List.of(piece), columns, work);
+        }
+    }
+
+    /** A difference in much of a source: all the new rows, and all the old ones negated. The others cancel in the shuffle's buffer. */
+    record Rescanned(StoreRows after, StoreRows before, BitSet columns, int keyWidth) implements PassRows {
+        @Override
+        public List<PositionRange> split(PositionRange range, long size, WorkContext work) {
+            return after.split(range, keyWidth, Math.ceilDiv(size, 2), work);
+        }
+
+        @Override
+        public BatchCursor read(PositionRange piece, WorkContext work) {
+            return BatchCursors.minus(
+                    after.read(List.of(piece), columns, work), before.read(List.of(piece), columns, work));
+        }
+    }
+
+    /** A difference in little of a source: it is derived from the changes of its stores, as an epoch would. */
+    record Touched(
+            ScannedSource scanned,
+            Map<StoreId, StoreDifference> stores,
+            StoreRows cutLike,
+            int keyWidth,
+            RunStore runs,
+            long bufferBytes)
+            implements PassRows {
+        @Override
+        public List<PositionRange> split(PositionRange range, long size, WorkContext work) {
+            return cutLike.split(range, keyWidth, 4 * size, work);
+        }
+
+        @Override
+        public BatchCursor read(PositionRange piece, WorkContext work) {
+            var transitions = new HashMap<StoreId, SourceOperator.Transition>();
+            var steps = new ArrayList<Supplier<BatchCursor>>();
+            stores.forEach((id, store) -> steps.add(() -> store.find(
+                    piece,
+                    scanned.columnsOf(id),
+                    (rows, shape) -> new ExternalSort(rows, shape, runs, bufferBytes, work),
+                    work,
+                    found -> transitions.put(id, found))));
+            steps.add(() -> scanned.operator.changes(transitions::get, work));
+            return BatchCursors.inTurn(steps);
+        }
+    }
+}

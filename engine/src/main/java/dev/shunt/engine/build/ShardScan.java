@@ -1,0 +1,75 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One shard's way through one pass. It hands out pieces in the order of their keys, to one task at a time, and any number run at once. */
+final class ShardScan {
+    /** @param rows about how many it has at most */
+    private record Piece(PositionRange keys, long rows) {}
+
+    final ScanPlan plan;
+    final int shard;
+    private final BuildResources resources;
+    private final ShardSnapshot snapshot;
+    private final boolean resumes;
+    private final WorkContext shared;
+    private final Deque<Piece> pieces = new ArrayDeque<>();
+    private final AtomicInteger tasks = new AtomicInteger();
+    private PassRows rows;
+
+    ShardScan(ScanPlan plan, int shard, ShardSnapshot snapshot, ScanPoint start, BuildResources resources) {
+        this.plan = plan;
+        this.shard = shard;
+        this.snapshot = snapshot;
+        this.resources = resources;
+        shared = resources.pool().child("a backfill's scan", resources.heapBytes() / 4);
+        resumes = start.position() == null || start.position().length > 0;
+        if (start.position() != null) {
+            pieces.add(
+                    new Piece(resumes ? PositionRange.ALL.from(start.position()) : PositionRange.ALL, Long.MAX_VALUE));
+        }
+    }
+
+    /** The next piece, of about so many rows. Null if an earlier generation has left none. */
+    PositionRange take(long size, WorkContext work) {
+        if (pieces.isEmpty()) {
+            return null;
+        }
+        rows = rows == null ? PassRows.open(plan, shard, snapshot, resumes, resources.bufferBytes(), shared) : rows;
+        cutFirst(work.sizes().bufferRows(), work);
+        cutFirst(size, work);
+        return pieces.removeFirst().keys;
+    }
+
+    private void cutFirst(long size, WorkContext work) {
+        if (pieces.getFirst().rows / 2 >= size) {
+            rows.split(pieces.removeFirst().keys, size, work)
+                    .reversed()
+                    .forEach(keys -> pieces.addFirst(new Piece(keys, size)));
+        }
+    }
+
+    /** The key at which the pieces that have not been taken begin, or null if there are none. */
+    byte[] position() {
+        return pieces.isEmpty() ? null : pieces.getFirst().keys.start();
+    }
+
+    BatchCursor read(PositionRange piece, WorkContext work) {
+        return piece == null ? () -> null : rows.read(piece, work);
+    }
+
+    void retain() {
+        tasks.incrementAndGet();
+    }
+
+    void release() {
+        if (tasks.decrementAndGet() == 0) {
+            shared.close();
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.trace.RunStore;
+import dev.shunt.work.WorkContext;
+import java.util.List;
+
+/** Makes one run of a pile of chunks. */
+record SortTask(ShuffleMemory memory, RunningBackfill owner, ChunkPile pile) implements BuildTask {
+    @Override
+    public List<RunningBackfill> owners() {
+        return List.of(owner);
+    }
+
+    /** A peer's rows may come before the shard has begun the epoch that starts the backfill. */
+    @Override
+    public boolean claimStep() {
+        return owner.built(pile.shard) != null && memory.tryBeginSort(pile);
+    }
+
+    @Override
+    public boolean step() {
+        BatchShape shape = owner.parts.get(pile.part).rows();
+        try (WorkContext work = owner.newWork()) {
+            RunStore.Output run = owner.built(pile.shard).snapshot.runs().create(shape, work);
+            run.add(shape.consolidate(pile.take(shape)));
+            owner.sorted(pile, run.finish());
+        } finally {
+            memory.endSort(pile);
+        }
+        return false;
+    }
+
+    @Override
+    public void close() {
+        memory.free(pile);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Store;
+import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Two states of one store on one shard. They share most of their runs, and can differ only in the keys that the other runs have. So
+ * the changes from one to the other are found without reading the rest, and without anybody having recorded them.
+ */
+final class StoreDifference {
+    private final Store store;
+    private final StoreRows before;
+    private final StoreRows after;
+    final Map<String, Trace> onlyBefore;
+    final Map<String, Trace> onlyAfter;
+
+    StoreDifference(Store store, StoreOperator operator, Map<String, Trace> before, Map<String, Trace> after) {
+        this.store = store;
+        this.before = operator.rows(before);
+        this.after = operator.rows(after);
+        onlyBefore = without(before, after);
+        onlyAfter = without(after, before);
+    }
+
+    private static Map<String, Trace> without(Map<String, Trace> state, Map<String, Trace> other) {
+        var rest = new TreeMap<String, Trace>();
+        state.forEach((name, trace) -> {
+            var runs = new ArrayList<>(trace.runs());
+            if (other.containsKey(name)) {
+                other.get(name).runs().forEach(runs::remove);
+            }
+            rest.put(name, new Trace(trace.shape(), List.copyOf(runs)));
+        });
+        return rest;
+    }
+
+    private Stream<Trace> unshared() {
+        return Stream.concat(onlyBefore.values().stream(), onlyAfter.values().stream());
+    }
+
+    long unsharedRows() {
+        return unshared().mapToLong(Trace::storedRows).sum();
+    }
+
+    /**
+     * Finds the changes within a range. The cursor gives only empty batches, and hands over the result at its end.
+     *
+     * @param sorts makes a builder of some rows, given their shape for each width
+     */
+    BatchCursor find(
+            PositionRange range,
+            BitSet needed,
+            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts,
+            WorkContext work,
+            Consumer<SourceOperator.Transition> result) {
+        int keyWidth = store.keyColumns().size();
+        var keyShape = new BatchShape(RowOrder.byKey(keyWidth), keyWidth, 0, new Combine.AddWeights());
+        var keyColumns = new BitSet();
+        keyColumns.set(0, keyWidth);
+        var columns = (BitSet) needed.clone();
+        store.keyColumns().forEach(columns::set);
+
+        ExternalSort keys = sorts.apply(touchedKeys(range, work), _ -> keyShape);
+        BatchCursor bothRows = BatchCursors.inTurn(List.of(() -> keys.built()
+                .read(List.of(PositionRange.ALL), keyColumns, work)
+                .flatMap(batch -> rowsOf(Keys.ofSorted(keyShape.order(), keyWidth, batch), columns, work))));
+        ExternalSort changes = sorts.apply(bothRows, width -> shapeOfChanges(columns, width));
+        return BatchCursors.inTurn(List.of(() -> keys, () -> changes, () -> {
+            result.accept(new SourceOperator.Transition(before, changes.built(), after));
+            return () -> null;
+        }));
+    }
+
+    private BatchCursor touchedKeys(PositionRange range, WorkContext work) {
+        return BatchCursors.inTurn(unshared()
+                .flatMap(trace -> trace.runs().stream()
+                        .<Supplier<BatchCursor>>map(run -> () -> keysOf(trace.shape(), run, range, work)))
+                .toList());
+    }
+
+    /** A run is read alone and as a multiset, so that no row cancels and no tombstone hides. */
+    private BatchCursor keysOf(BatchShape shape, Run run, PositionRange range, WorkContext work) {
+        int keyWidth = store.keyColumns().size();
+        var multiset = new BatchShape(
+                shape.order(), shape.width(), shape.partitionWidth(), new Combine.AddWeights(), shape.keyWidth());
+        BitSet columns = new RowOrder(shape.order().parts().subList(0, keyWidth)).columns();
+        return BatchCursors.map(new Trace(multiset, List.of(run)).scan(range, columns, work), rows -> {
+            Keys keys = Keys.ofSorted(shape.order(), keyWidth, rows);
+            var ones = new long[keys.size()];
+            Arrays.fill(ones, 1);
+            return new WeightedBatch(keys.columns(), ones, ones.length);
+        });
+    }
+
+    /** A run must have every column, so those that nobody reads are NULL. */
+    private BatchCursor rowsOf(Keys keys, BitSet columns, WorkContext work) {
+        BatchCursor both = BatchCursors.minus(after.lookup(keys, columns, work), before.lookup(keys, columns, work));
+        return BatchCursors.map(both, rows -> {
+            Vector nulls = Vectors.nulls(rows.size());
+            var all = new Vector[rows.columns().length];
+            Arrays.setAll(all, column -> columns.get(column) ? rows.columns()[column] : nulls);
+            return new WeightedBatch(all, rows.weights(), rows.size());
+        });
+    }
+
+    private BatchShape shapeOfChanges(BitSet columns, int width) {
+        var parts = new ArrayList<RowOrder.Part>();
+        store.keyColumns().forEach(column -> parts.add(new RowOrder.Key(column, false, false)));
+        columns.stream().filter(column -> column < width).forEach(column -> parts.add(new RowOrder.Exact(column)));
+        return new BatchShape(
+                new RowOrder(parts),
+                width,
+                store.partitionWidth(),
+                new Combine.AddWeights(),
+                store.keyColumns().size());
+    }
+}

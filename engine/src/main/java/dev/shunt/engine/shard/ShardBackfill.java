@@ -1,0 +1,272 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.BackfillStart;
+import dev.shunt.engine.build.BuiltRuns;
+import dev.shunt.engine.build.SavedRanges;
+import dev.shunt.engine.build.ScanPoint;
+import dev.shunt.engine.build.ShardSnapshot;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
+import dev.shunt.operator.StoreOperator;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One backfill on one shard.
+ *
+ * <p>A store is the sum of its inputs. So it equals what they gave at a snapshot plus all their changes since. From the epoch
+ * that takes the snapshot, the changes wait in a buffer. One later epoch <em>attaches</em> the built runs and those of the buffer, on all
+ * shards.
+ *
+ * <p>The snapshot, the buffer and the runs of the saved ranges are all spaces of the shard's state. A shard that is opened again goes
+ * on from the very same snapshot with the very same buffer, so the boundary between the two never moves. With no range saved, both
+ * are garbage, and the backfill starts anew.
+ */
+public final class ShardBackfill {
+    public enum Phase {
+        /** Its inputs get no changes, as the snapshot will have them. */
+        WAITING,
+        RUNNING,
+        /** It ran in an earlier generation. Its changes are buffered, but its scans have yet to go on. */
+        SUSPENDED,
+        ATTACHED
+    }
+
+    /** The purposes of its spaces start with one of these. The state merges the runs of a buffer, and leaves the others as they are. */
+    private static final String FROZEN = "backfill ";
+
+    private static final String BUFFER = "buffer of backfill ";
+
+    private static final byte NOTHING_SAVED = 0;
+    private static final byte RANGES_SAVED = 1;
+    private static final byte IS_ATTACHED = 2;
+
+    private final ShardState state;
+    private final Space buffer;
+    private Backfill backfill;
+    private Phase phase = Phase.WAITING;
+    private long cohort;
+    private List<ScanPoint> points;
+
+    /** @param newCohort its {@link BackfillStart#cohort}, unless the state knows it already */
+    ShardBackfill(Backfill backfill, ShardState state, long newCohort) {
+        this.backfill = backfill;
+        this.state = state;
+        buffer = new Space(backfill.store(), BUFFER + backfill.id().fill());
+        points = Collections.nCopies(backfill.passes().size(), ScanPoint.START);
+        state.note(home(backfill.id())).ifPresentOrElse(this::restore, () -> {
+            cohort = newCohort;
+            heldStores().forEach(store -> state.put(before(store), state.traces(Space.of(store))));
+            record(NOTHING_SAVED);
+        });
+    }
+
+    /** The space that has its record as a note, and the runs of its saved ranges. */
+    static Space home(BackfillId id) {
+        return new Space(new StoreId(id.store()), FROZEN + id.fill());
+    }
+
+    private Space before(StoreId store) {
+        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " before " + store.number());
+    }
+
+    private Space snapshot(StoreId store) {
+        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " snapshot " + store.number());
+    }
+
+    public static boolean isOfABackfill(Space space) {
+        return space.purpose().startsWith(FROZEN) || space.purpose().startsWith(BUFFER);
+    }
+
+    public static boolean isAttachedIn(StateReader state, BackfillId id) {
+        return state.note(home(id)).filter(note -> note[0] == IS_ATTACHED).isPresent();
+    }
+
+    private Stream<StoreId> heldStores() {
+        return storesOf(backfill.passes().stream().filter(pass -> !pass.whole()));
+    }
+
+    private Stream<StoreId> snapshotStores() {
+        return Stream.concat(
+                storesOf(backfill.passes().stream()),
+                backfill.stopsItsStore() ? Stream.of(backfill.store()) : Stream.empty());
+    }
+
+    private static Stream<StoreId> storesOf(Stream<Backfill.Pass> passes) {
+        return passes.flatMap(pass -> pass.source().stores()).distinct();
+    }
+
+    /** Those that it needs in its present phase. */
+    List<Space> spaces() {
+        var all = new ArrayList<>(List.of(home(backfill.id())));
+        if (phase != Phase.ATTACHED) {
+            heldStores().map(this::before).forEach(all::add);
+        }
+        if (phase == Phase.RUNNING || phase == Phase.SUSPENDED) {
+            snapshotStores().map(this::snapshot).forEach(all::add);
+            all.add(buffer);
+        }
+        return all;
+    }
+
+    BackfillId id() {
+        return backfill.id();
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public BackfillStart asStart() {
+        return new BackfillStart(backfill, phase == Phase.SUSPENDED, cohort);
+    }
+
+    /** Takes the same backfill from another program. */
+    void recompiled(Backfill same) {
+        List<StoreId> held = heldStores().toList();
+        int[] fills = backfill.fills().sorted().toArray();
+        boolean stopped = backfill.stopsItsStore();
+        backfill = same;
+        if (phase != Phase.ATTACHED
+                && !(heldStores().allMatch(held::contains)
+                        && same.stopsItsStore() == stopped
+                        && Arrays.equals(same.fills().sorted().toArray(), fills))) {
+            throw new IllegalStateException(same.id() + " was changed after it was planned");
+        }
+    }
+
+    ShardSnapshot start() {
+        if (phase == Phase.WAITING) {
+            snapshotStores().forEach(store -> state.put(snapshot(store), state.traces(Space.of(store))));
+        }
+        phase = Phase.RUNNING;
+        return new ShardSnapshot(
+                read(snapshotStores(), this::snapshot),
+                read(heldStores(), this::before),
+                saved(),
+                state.runs(),
+                state.temporaryRuns());
+    }
+
+    private Map<StoreId, Map<String, Trace>> read(Stream<StoreId> stores, Function<StoreId, Space> spaces) {
+        var states = new HashMap<StoreId, Map<String, Trace>>();
+        stores.forEach(store -> states.put(store, state.traces(spaces.apply(store))));
+        return states;
+    }
+
+    SavedRanges saved() {
+        return new SavedRanges(points, state.traces(home(backfill.id())));
+    }
+
+    void save(SavedRanges ranges) {
+        state.put(home(backfill.id()), ranges.parts());
+        points = ranges.points();
+        record(RANGES_SAVED);
+    }
+
+    void buffer(Map<String, Trace> changes, WorkContext work) {
+        state.put(buffer, StoreOperator.sum(state.traces(buffer), changes, work));
+    }
+
+    /** Returns how many rows the store has gained. */
+    long attach(BuiltRuns built, WorkContext work) {
+        Space own = backfill.target().space();
+        Map<String, Trace> buffered = state.traces(buffer);
+        try (RunStore runs = state.runs()) {
+            Map<String, Trace> filled = built.isWholeState()
+                    ? backfill.target().operator().adopt(built.traces())
+                    : add(state.traces(own), built.traces(), runs, work);
+            state.put(own, add(filled, buffered, runs, work));
+        }
+        spaces().forEach(state::drop);
+        phase = Phase.ATTACHED;
+        record(IS_ATTACHED);
+        return built.rows() + BuiltRuns.rowsIn(buffered);
+    }
+
+    private Map<String, Trace> add(
+            Map<String, Trace> before, Map<String, Trace> additions, RunStore runs, WorkContext work) {
+        var parts = new HashMap<>(additions);
+        parts.values().removeIf(trace -> trace.runs().isEmpty());
+        if (parts.isEmpty()) {
+            return before;
+        }
+        StoreOperator.Update update = backfill.target().operator().attach(before, parts, runs, work);
+        while (update.next() != null) {
+            work.check();
+        }
+        return update.after();
+    }
+
+    /** Ranges are of use only to the same inputs, in the same order, over the same stores. */
+    private byte[] identity() {
+        var out = new ByteWriter();
+        out.writeByte(backfill.stopsItsStore() ? 1 : 0);
+        backfill.inputs().forEach(input -> {
+            out.writeInt(input.fill().orElse(-1));
+            out.writeVarLong(backfill.passes().indexOf(Backfill.Pass.of(input)));
+            input.flow().source().stores().forEach(store -> out.writeInt(store.number()));
+        });
+        return out.toByteArray();
+    }
+
+    private void record(byte progress) {
+        var out = new ByteWriter();
+        out.writeByte(progress);
+        out.writeLong(cohort);
+        if (progress == RANGES_SAVED) {
+            write(identity(), out);
+            for (ScanPoint point : points) {
+                write(point.position(), out);
+                out.writeVarLong(point.rowsRead());
+            }
+        }
+        state.note(home(backfill.id()), out.toByteArray());
+    }
+
+    private void restore(byte[] note) {
+        var in = new ByteReader(note, 1);
+        cohort = in.readLong();
+        if (note[0] == IS_ATTACHED) {
+            phase = Phase.ATTACHED;
+            return;
+        }
+        if (!heldStores().map(this::before).allMatch(state.heldSpaces()::contains)) {
+            throw new IllegalStateException(backfill.id() + " was changed after it was planned");
+        }
+        if (note[0] == RANGES_SAVED && Arrays.equals(read(in), identity())) {
+            phase = Phase.SUSPENDED;
+            points = new ArrayList<>();
+            while (in.hasRemaining()) {
+                points.add(new ScanPoint(read(in), in.readVarLong()));
+            }
+        }
+    }
+
+    private static void write(byte[] bytesOrNull, ByteWriter out) {
+        out.writeVarLong(bytesOrNull == null ? 0 : bytesOrNull.length + 1);
+        if (bytesOrNull != null) {
+            out.writeBytes(bytesOrNull);
+        }
+    }
+
+    private static byte[] read(ByteReader in) {
+        int length = in.readVarInt() - 1;
+        return length < 0 ? null : in.readBytes(length);
+    }
+}
