@@ -42,73 +42,91 @@ public enum Function {
             .typedBy(SpecialForms::and)
             .by(o -> LogicOperations.connective(o.all(), false))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(o -> LogicKernels.connective(o, false))),
     OR(operator("OR")
             .typedBy(SpecialForms::or)
             .by(o -> LogicOperations.connective(o.all(), true))
             .takesNulls()
-            .logic()),
-    NOT(unnamed().takes("bool -> bool").by(LogicOperations::not).logic()),
+            .logic()
+            .inBatches(o -> LogicKernels.connective(o, true))),
+    NOT(unnamed().takes("bool -> bool").by(LogicOperations::not).logic().inBatches(LogicKernels::not)),
     IS_NULL(unnamed()
             .typedBy(SpecialForms::isNull)
             .by(LogicOperations::isNull)
             .takesNulls()
-            .logic()),
-    EQUAL(LogicOperations.comparison("=", o -> LogicOperations.equality(o.get(0), o.get(1), true))),
+            .logic()
+            .inBatches(LogicKernels::isNull)),
+    EQUAL(LogicOperations.comparison("=", o -> LogicOperations.equality(o.get(0), o.get(1), true))
+            .inBatches(LogicKernels.comparison(LogicKernels.EQUAL))),
     NOT_EQUAL(LogicOperations.comparison("<>", o -> LogicOperations.equality(o.get(0), o.get(1), false))
-            .symbols("!=")),
-    LESS(LogicOperations.comparison("<", o -> LogicOperations.ordering(o.get(0), o.get(1), 0, true))),
-    LESS_OR_EQUAL(LogicOperations.comparison("<=", o -> LogicOperations.ordering(o.get(0), o.get(1), 1, true))),
-    GREATER(LogicOperations.comparison(">", o -> LogicOperations.ordering(o.get(0), o.get(1), 1, false))),
-    GREATER_OR_EQUAL(LogicOperations.comparison(">=", o -> LogicOperations.ordering(o.get(0), o.get(1), 0, false))),
+            .symbols("!=")
+            .inBatches(LogicKernels.comparison(LogicKernels.LESS | LogicKernels.GREATER))),
+    LESS(LogicOperations.comparison("<", o -> LogicOperations.ordering(o.get(0), o.get(1), 0, true))
+            .inBatches(LogicKernels.comparison(LogicKernels.LESS))),
+    LESS_OR_EQUAL(LogicOperations.comparison("<=", o -> LogicOperations.ordering(o.get(0), o.get(1), 1, true))
+            .inBatches(LogicKernels.comparison(LogicKernels.LESS | LogicKernels.EQUAL))),
+    GREATER(LogicOperations.comparison(">", o -> LogicOperations.ordering(o.get(0), o.get(1), 1, false))
+            .inBatches(LogicKernels.comparison(LogicKernels.GREATER))),
+    GREATER_OR_EQUAL(LogicOperations.comparison(">=", o -> LogicOperations.ordering(o.get(0), o.get(1), 0, false))
+            .inBatches(LogicKernels.comparison(LogicKernels.GREATER | LogicKernels.EQUAL))),
     NOT_DISTINCT(
             LogicOperations.comparison("IS NOT DISTINCT FROM", o -> LogicOperations.notDistinct(o.get(0), o.get(1)))
-                    .takesNulls()),
+                    .takesNulls()
+                    .inBatches(LogicKernels::notDistinct)),
     /** The value, then the list. */
     IN(unnamed()
             .typedBy(SpecialForms::in)
             .by(o -> LogicOperations.in(o.get(0), o.evaluators().subList(1, o.count())))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(LogicKernels::in)),
     /** Pairs of condition and result, then the result for ELSE. */
     CASE(unnamed()
             .typedBy(SpecialForms::choice)
             .by(o -> LogicOperations.choice(o.all()))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(LogicKernels::choice)),
     COALESCE(function()
             .typedBy(SpecialForms::coalesce)
             .by(o -> LogicOperations.coalesce(o.all()))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(LogicKernels::coalesce)),
     NULLIF(function()
             .typedBy(SpecialForms::nullIf)
             .by(o -> LogicOperations.nullIf(o.get(0), o.get(1)))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(LogicKernels::nullIf)),
     GREATEST(function()
             .typedBy(SpecialForms::greatest)
             .by(o -> LogicOperations.extreme(o.all(), 1))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(o -> LogicKernels.extreme(o, LogicKernels.GREATER))),
     LEAST(function()
             .typedBy(SpecialForms::least)
             .by(o -> LogicOperations.extreme(o.all(), -1))
             .takesNulls()
-            .logic()),
+            .logic()
+            .inBatches(o -> LogicKernels.extreme(o, LogicKernels.LESS))),
 
     /** Converts to the call's type, in UTC. Between numbers it goes by the value's class, which may predate a widening. */
-    CAST(unnamed().by(o -> o.unary(value -> Casts.cast(value, o.type(), Zone.UTC)))),
+    CAST(unnamed()
+            .by(o -> o.unary(value -> Casts.cast(value, o.type(), Zone.UTC)))
+            .inBatches(NumberKernels::cast)),
     /** As CAST, in the zone that its second argument names. AT TIME ZONE is one too. */
     CAST_IN_ZONE(unnamed().by(o -> o.inZone((value, zone) -> Casts.cast(value[0], o.type(), zone)))),
     /** Fits text to the call's length, and fails where CAST would cut it short. */
     ASSIGN(unnamed().by(o -> o.unary(value -> Casts.assign(value, o.type())))),
 
-    ADD(NumberFunctions.add()),
-    SUBTRACT(NumberFunctions.subtract()),
-    MULTIPLY(NumberFunctions.multiply()),
-    DIVIDE(NumberFunctions.divide()),
-    MODULO(NumberFunctions.modulo()),
+    ADD(NumberFunctions.add().inBatches(NumberKernels::arithmetic)),
+    SUBTRACT(NumberFunctions.subtract().inBatches(NumberKernels::arithmetic)),
+    MULTIPLY(NumberFunctions.multiply().inBatches(NumberKernels::arithmetic)),
+    DIVIDE(NumberFunctions.divide().inBatches(NumberKernels::arithmetic)),
+    MODULO(NumberFunctions.modulo().inBatches(NumberKernels::arithmetic)),
     POWER(operator("^")
             .alias("pow", "power")
             .takes("numeric, numeric -> numeric")
@@ -118,17 +136,22 @@ public enum Function {
     BIT_AND(NumberFunctions.bitwise("&", (a, b) -> a & b)),
     BIT_OR(NumberFunctions.bitwise("|", (a, b) -> a | b)),
     BIT_XOR(NumberFunctions.bitwise("#", (a, b) -> a ^ b)),
-    NEGATE(NumberFunctions.negate()),
+    NEGATE(NumberFunctions.negate().inBatches(NumberKernels::signed)),
     /** With two arguments, the result has exactly that scale, so it also restores the scale of a canonical value. */
     ROUND(NumberFunctions.rounding(RoundingMode.HALF_UP, Math::rint)
             .takes("numeric, int -> numeric")
-            .by(NumberFunctions.toScale(RoundingMode.HALF_UP))),
+            .by(NumberFunctions.toScale(RoundingMode.HALF_UP))
+            .inBatches(o -> RoundingKernel.of(o, RoundingMode.HALF_UP))),
     TRUNC(NumberFunctions.rounding(RoundingMode.DOWN, a -> a < 0 ? Math.ceil(a) : Math.floor(a))
             .takes("numeric, int -> numeric")
-            .by(NumberFunctions.toScale(RoundingMode.DOWN))),
-    ABS(NumberFunctions.abs()),
-    CEIL(NumberFunctions.rounding(RoundingMode.CEILING, Math::ceil).alias("ceiling")),
-    FLOOR(NumberFunctions.rounding(RoundingMode.FLOOR, Math::floor)),
+            .by(NumberFunctions.toScale(RoundingMode.DOWN))
+            .inBatches(o -> RoundingKernel.of(o, RoundingMode.DOWN))),
+    ABS(NumberFunctions.abs().inBatches(NumberKernels::signed)),
+    CEIL(NumberFunctions.rounding(RoundingMode.CEILING, Math::ceil)
+            .alias("ceiling")
+            .inBatches(o -> RoundingKernel.of(o, RoundingMode.CEILING))),
+    FLOOR(NumberFunctions.rounding(RoundingMode.FLOOR, Math::floor)
+            .inBatches(o -> RoundingKernel.of(o, RoundingMode.FLOOR))),
     SIGN(NumberFunctions.unary(a -> BigDecimal.valueOf(a.signum()), a -> a > 0 ? 1.0 : a < 0 ? -1.0 : 0.0)
             .neverFails()),
     DIV(function().takes("numeric, numeric -> numeric").by(o -> o.binary(Numerics::wholeQuotient))),
@@ -142,7 +165,8 @@ public enum Function {
     SCALE(function()
             .takes("numeric -> int")
             .by(o -> o.unary((BigDecimal a) -> (long) a.scale()))
-            .neverFails()),
+            .neverFails()
+            .inBatches(NumberKernels::scale)),
     TRIM_SCALE(function()
             .takes("numeric -> numeric")
             .by(o -> o.unary(Numerics::trimScale))
@@ -248,9 +272,9 @@ public enum Function {
             .neverFails()),
     CHR(function().takes("int -> text").by(o -> o.unary(Texts::character))),
 
-    DATE_TRUNC(TimeFunctions.truncate()),
+    DATE_TRUNC(TimeFunctions.truncate().inBatches(TimeKernels::truncate)),
     /** The field's name, then the value. */
-    EXTRACT(TimeFunctions.extract()),
+    EXTRACT(TimeFunctions.extract().inBatches(TimeKernels::extract)),
     DATE_PART(TimeFunctions.datePart()),
     MAKE_DATE(function().takes("int, int, int -> date").by(o -> o.ternary(DateTimes::makeDate))),
     AGE(TimeFunctions.age()),
@@ -261,7 +285,7 @@ public enum Function {
     ADD_IN_ZONE(unnamed()
             .takes("timestamptz, interval, text -> timestamptz")
             .by(o -> o.inZone((a, zone) -> Instants.add((ZonedTimestamp) a[0], (Interval) a[1], zone)))),
-    DATE_BIN(TimeFunctions.bin()),
+    DATE_BIN(TimeFunctions.bin().inBatches(TimeKernels::bin)),
     MAKE_TIME(function().takes("int, int, float8 -> time").by(o -> o.ternary(DateTimes::makeTime))),
     MAKE_TIMESTAMP(TimeFunctions.makeTimestamp()),
     MAKE_TIMESTAMPTZ(TimeFunctions.makeInstant()),
@@ -372,12 +396,14 @@ public enum Function {
             .takes("float8 -> numeric")
             .by(o -> o.unary(Casts::exactly))
             .givesNulls()
-            .neverFails()),
+            .neverFails()
+            .inBatches(NumberKernels::cast)),
     /** Takes a stored integer total, which may lie beyond a BIGINT's range, and a limit. Gives the nearest value within ±limit. */
     CLAMP(unnamed()
             .takes("bigint, bigint -> bigint")
             .by(o -> o.binary(Integers::clamp))
-            .neverFails()),
+            .neverFails()
+            .inBatches(NumberKernels::clamp)),
     /** A BIGINT that is the same for values that SQL does not tell apart. It is never stored, so it may change. */
     HASH(unnamed()
             .typedBy(SpecialForms::hash)
@@ -394,7 +420,8 @@ public enum Function {
             .typedBy(SpecialForms::failureOf)
             .by(ClosureCompiler::failureOf)
             .takesNulls()
-            .neverFails()),
+            .neverFails()
+            .inBatches(FailureKernel::of)),
     /** Fails, for the name of a setting that was not found. It stands beside the settings, so no shard computes it. */
     UNKNOWN_SETTING(unnamed().takes("text -> text").by(o -> o.unary(SpecialForms::unknownSetting))),
     /** See {@link Home}. The key's columns follow the argument that is listed here. */

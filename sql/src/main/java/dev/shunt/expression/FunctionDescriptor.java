@@ -46,6 +46,7 @@ public final class FunctionDescriptor {
     private boolean mayGiveNull;
     private boolean logic;
     private boolean grows;
+    private KernelOperands.Factory kernel = _ -> null;
 
     private FunctionDescriptor(Optional<String> symbol, boolean named) {
         this.symbol = symbol;
@@ -86,6 +87,16 @@ public final class FunctionDescriptor {
     FunctionDescriptor by(Implementation implementation) {
         implementations.add(implementation);
         return complete(Optional.of(implementation), Optional.empty());
+    }
+
+    /** How a call of any overload is computed for a whole batch. Without it, the row evaluator runs for each row. */
+    FunctionDescriptor inBatches(KernelOperands.Factory factory) {
+        kernel = factory;
+        return this;
+    }
+
+    KernelOperands.Factory kernel() {
+        return kernel;
     }
 
     /** What the overloads just added stand for. */
@@ -162,7 +173,7 @@ public final class FunctionDescriptor {
         return grows;
     }
 
-    boolean isLogic() {
+    public boolean isLogic() {
         return logic;
     }
 

@@ -15,6 +15,8 @@ public final class LongForm {
         BOOLEAN,
         DATE,
         TIMESTAMP,
+        /** A TIMESTAMPTZ. */
+        INSTANT,
         DOUBLE,
         /** The digits of a numeric, whose scale belongs to the form. */
         NUMERIC
@@ -30,6 +32,7 @@ public final class LongForm {
     public static final LongForm BOOLEAN = ALL[Kind.BOOLEAN.ordinal()];
     public static final LongForm DATE = ALL[Kind.DATE.ordinal()];
     public static final LongForm TIMESTAMP = ALL[Kind.TIMESTAMP.ordinal()];
+    public static final LongForm INSTANT = ALL[Kind.INSTANT.ordinal()];
     public static final LongForm DOUBLE = ALL[Kind.DOUBLE.ordinal()];
 
     private final int number;
@@ -58,6 +61,7 @@ public final class LongForm {
             case BigDecimal numeric -> Numerics.isCompact(numeric) ? numeric(numeric.scale()) : null;
             case Date _ -> DATE;
             case Timestamp _ -> TIMESTAMP;
+            case ZonedTimestamp _ -> INSTANT;
             case Boolean _ -> BOOLEAN;
             case Double real -> real.equals(-0.0) ? null : DOUBLE;
             case null, default -> null;
@@ -85,7 +89,8 @@ public final class LongForm {
             case BOOLEAN -> (Boolean) value ? 1 : 0;
             case DATE -> ((Date) value).days();
             case TIMESTAMP -> ((Timestamp) value).micros();
-            case DOUBLE -> flipNegative(Double.doubleToLongBits((Double) value));
+            case INSTANT -> ((ZonedTimestamp) value).micros();
+            case DOUBLE -> ofDouble((Double) value);
             case NUMERIC -> Numerics.unscaled((BigDecimal) value);
         };
     }
@@ -96,9 +101,18 @@ public final class LongForm {
             case BOOLEAN -> Boolean.valueOf(bits != 0);
             case DATE -> new Date((int) bits);
             case TIMESTAMP -> new Timestamp(bits);
-            case DOUBLE -> Double.valueOf(Double.longBitsToDouble(flipNegative(bits)));
+            case INSTANT -> new ZonedTimestamp(bits);
+            case DOUBLE -> Double.valueOf(toDouble(bits));
             case NUMERIC -> BigDecimal.valueOf(bits, scale);
         };
+    }
+
+    public static long ofDouble(double real) {
+        return flipNegative(Double.doubleToLongBits(real));
+    }
+
+    public static double toDouble(long bits) {
+        return Double.longBitsToDouble(flipNegative(bits));
     }
 
     /** Turns a double's bits into a long of the same order, and back. */

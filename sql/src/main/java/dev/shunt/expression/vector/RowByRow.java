@@ -10,11 +10,12 @@ import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Runs the row evaluator: once for each entry if it has just one input with a small dictionary, else for each row. */
+/** Runs the row evaluator: once for each distinct value if it has just one input, else for each row. */
 final class RowByRow implements VectorEvaluator {
     private final List<VectorEvaluator> inputs;
     private final Evaluator evaluator;
@@ -28,13 +29,10 @@ final class RowByRow implements VectorEvaluator {
     }
 
     /**
-     * FAILURE_OF must see its argument fail, which a lenient input would hide. And for a function of one text column, the
-     * column's dictionary saves more than any kernel could. An ELEMENT's array is computed once for all its rows.
+     * For a function of one text column, the column's dictionary saves more than any kernel could. An ELEMENT's array is computed once for all its rows.
      */
-    static boolean mustTakeWhole(Call call) {
-        return call.function() == Function.FAILURE_OF
-                || call.function() == Function.ELEMENT
-                || (Expressions.columns(call).cardinality() == 1 && readsText(call));
+    static boolean isBestTakenWhole(Call call) {
+        return call.function() == Function.ELEMENT || (Expressions.columns(call).cardinality() == 1 && readsText(call));
     }
 
     private static boolean readsText(Expression part) {
@@ -53,8 +51,11 @@ final class RowByRow implements VectorEvaluator {
                 meter);
     }
 
-    /** Takes only the call itself row by row, and its arguments as vectors. */
+    /** Takes only the call itself row by row, and its arguments as vectors. But FAILURE_OF must see its argument fail. */
     static RowByRow outermost(Call call, VectorCompiler compiler, VectorCompiler.Meter meter) {
+        if (call.function() == Function.FAILURE_OF) {
+            return whole(call, meter);
+        }
         var inputs = new ArrayList<VectorEvaluator>();
         return new RowByRow(overInputs(call, inputs, compiler), inputs, meter);
     }
@@ -96,6 +97,9 @@ final class RowByRow implements VectorEvaluator {
             }
             return Vectors.of(results, results.length).select(codes, batch.size());
         }
+        if (columns.length == 1 && columns[0] instanceof Vector.Longs longs) {
+            return onceForEachValue(longs, batch);
+        }
         var results = new Object[batch.size()];
         for (int index = 0; index < results.length; index++) {
             for (int input = 0; input < row.length; input++) {
@@ -104,6 +108,29 @@ final class RowByRow implements VectorEvaluator {
             results[index] = resultFor(row, batch);
         }
         return Vectors.of(results, results.length);
+    }
+
+    private Vector onceForEachValue(Vector.Longs input, Batch batch) {
+        var codeByValue = new Long2IntOpenHashMap(batch.size());
+        var results = new Object[batch.size()];
+        var codes = new int[batch.size()];
+        var row = new Object[1];
+        int codeOfNull = -1;
+        int count = 0;
+        for (int index = 0; index < codes.length; index++) {
+            if (input.isNull(index)) {
+                codeOfNull = codeOfNull < 0 ? count : codeOfNull;
+                codes[index] = codeOfNull;
+            } else {
+                codeByValue.putIfAbsent(input.values()[index], count);
+                codes[index] = codeByValue.get(input.values()[index]);
+            }
+            if (codes[index] == count) {
+                row[0] = input.get(index);
+                results[count++] = resultFor(row, batch);
+            }
+        }
+        return Vectors.of(Arrays.copyOf(results, count), count).select(codes, codes.length);
     }
 
     private Object resultFor(Object[] row, Batch batch) {

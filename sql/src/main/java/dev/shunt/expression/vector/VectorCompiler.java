@@ -4,11 +4,13 @@ import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Kernel;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -18,6 +20,7 @@ import java.util.function.Supplier;
  */
 public final class VectorCompiler {
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
+    private final Set<Call> cheap = new HashSet<>();
     private final Meter meter;
 
     /** Runs each call that is computed row by row, once its arguments are there. */
@@ -60,19 +63,54 @@ public final class VectorCompiler {
     }
 
     private VectorEvaluator compileCall(Call call) {
-        if (RowByRow.mustTakeWhole(call)) {
+        if (RowByRow.isBestTakenWhole(call)) {
+            if (isOnlyLogic(call)) {
+                cheap.add(call);
+            }
             return RowByRow.whole(call, meter);
         }
+        var operands = new OperandCompiler();
+        Kernel kernel = Kernel.of(call, operands);
         VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
-        Kernel kernel = Kernel.of(call);
         if (kernel == null) {
             return byRow;
         }
-        List<VectorEvaluator> arguments =
-                call.arguments().stream().map(this::compile).toList();
+        if (operands.allCheap) {
+            cheap.add(call);
+        }
         return batch -> {
-            Vector result = kernel.apply(arguments, batch);
+            Vector result = kernel.apply(batch);
             return result == null ? byRow.evaluate(batch) : result;
         };
+    }
+
+    private static boolean isOnlyLogic(Expression part) {
+        return !(part instanceof Call call)
+                || (call.function().descriptor().isLogic()
+                        && call.arguments().stream().allMatch(VectorCompiler::isOnlyLogic));
+    }
+
+    /** Compiles what one kernel asks for. */
+    private final class OperandCompiler implements Kernel.Compiler {
+        private boolean allCheap = true;
+
+        @Override
+        public Kernel compile(Expression expression) {
+            allCheap &= isCheap(expression);
+            return VectorCompiler.this.compile(expression)::evaluate;
+        }
+
+        @Override
+        public Kernel byRow(Call call) {
+            return RowByRow.whole(call, meter)::evaluate;
+        }
+
+        @Override
+        public boolean isCheap(Expression expression) {
+            VectorCompiler.this.compile(expression);
+            return !(expression instanceof Call call)
+                    || cheap.contains(call)
+                    || Expressions.columns(call).isEmpty();
+        }
     }
 }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.expression.RandomExpressions;
 import dev.shunt.expression.SampleTable;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
@@ -62,12 +64,114 @@ class VectorEvaluatorTest {
     }
 
     @Test
+    void soDoRoundingsOfQuotientsAndOfMixedScales() {
+        for (String value : List.of(
+                "m",
+                "n",
+                "coalesce(m, 0)",
+                "m / j",
+                "m / 8",
+                "-m / 3",
+                "i * 1.0 / 7 / m",
+                "100 * m / nullif(n, 0)",
+                "(1 - m / 6) * j",
+                "m / 3 * 3",
+                "m / 3 + n / 6",
+                "greatest(m, i * 1.0 / j) * 2",
+                "least(n / 3, m)",
+                "(m / 3) * (n / 7)",
+                "l::numeric / 7",
+                "abs(n) * coalesce(m, 1) - n",
+                "CASE WHEN j <> 0 THEN m / j ELSE 0 END")) {
+            Stream.of(
+                            "?",
+                            "round(?)",
+                            "round(?, 2)",
+                            "round(?, 7)",
+                            "round(?, -1)",
+                            "round(?, j % 9)",
+                            "trunc(?, 1)",
+                            "ceil(?)",
+                            "floor(?)",
+                            "(?)::int",
+                            "(?)::numeric(5, 1)",
+                            "(?)::float8",
+                            "scale(?)")
+                    .forEach(call -> compare(call.replace("?", value), 150));
+        }
+    }
+
+    @Test
+    void soDoTimesDoublesAndChoices() {
+        Stream.of(
+                        "z::date",
+                        "z::timestamp",
+                        "d::timestamptz",
+                        "z < ts",
+                        "d + i",
+                        "d - j",
+                        "ts + INTERVAL '3 days 2 hours'",
+                        "z - INTERVAL '90 minutes'",
+                        "ts + INTERVAL '1 month'",
+                        "ts - i * INTERVAL '1 minute'",
+                        "ts + INTERVAL '2 days' * l",
+                        "ts - d::timestamp > INTERVAL '2 days'",
+                        "extract(epoch FROM ts - d::timestamp)",
+                        "extract(epoch FROM z)",
+                        "extract(hour FROM ts)",
+                        "extract(minute FROM ts)",
+                        "extract(year FROM d)",
+                        "extract(dow FROM ts)",
+                        "extract(week FROM z)",
+                        "extract(hour FROM h)",
+                        "date_bin(INTERVAL '7 seconds', ts, TIMESTAMP '2001-01-01')",
+                        "f + i",
+                        "f - f",
+                        "f * f",
+                        "m::float8 / f",
+                        "f * -1",
+                        "-i",
+                        "abs(s)",
+                        "-l",
+                        "nullif(i, j)",
+                        "nullif(m, n)",
+                        "nullif(t, v)",
+                        "greatest(m, n, 1)",
+                        "least(i, j)",
+                        "greatest(t, v)",
+                        "least(f, 0)",
+                        "t < v",
+                        "p = p",
+                        "k = t",
+                        "i IS NOT DISTINCT FROM j",
+                        "m IS DISTINCT FROM n",
+                        "i IN (1, 2, NULL)",
+                        "n IN (1, m)",
+                        "b AND length(t || v) > i",
+                        "coalesce(t, upper(v || i))")
+                .forEach(sql -> compare(sql, 300));
+    }
+
+    @Test
+    void aRowThatDoesNotReachAValueTooLargeToComputeIsNotStoppedByIt() {
+        compare("i < i AND length(repeat(t || 'x', 9000000 + j % 2) || repeat('y', 9000000 + j % 2)) > 0", 20);
+    }
+
+    @Test
     void soDoRandomExpressions() {
         new RandomExpressions().take(2000, "any", 3).forEach(sql -> compare(sql, 8));
     }
 
     private void compare(String sql, int batches) {
         Expression expression = SampleTable.parse(sql);
+        compare(sql, expression, batches);
+        compare(
+                "the failure of " + sql,
+                new Expression.Call(Function.FAILURE_OF, List.of(expression), Type.TEXT),
+                batches);
+    }
+
+    private void compare(String sql, Expression expression, int batches) {
         VectorEvaluator evaluator = VectorEvaluator.of(expression);
         Evaluator reference = Evaluator.lenient(expression);
         for (int batch = 0; batch < batches; batch++) {

@@ -1,0 +1,278 @@
+package dev.shunt.expression;
+
+import dev.shunt.value.LongForm;
+import dev.shunt.value.Type;
+import dev.shunt.value.Values;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vector.Longs;
+import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+
+/** Three-valued logic, comparisons and conditionals, for batches. */
+final class LogicKernels {
+    // The outcomes of a comparison, as bits.
+    static final int LESS = 1;
+    static final int EQUAL = 2;
+    static final int GREATER = 4;
+
+    private LogicKernels() {}
+
+    static KernelOperands.Factory comparison(int outcomes) {
+        KernelOperands.Binary test = (left, right, size) -> compare(outcomes, left, right, size);
+        return o -> Objects.requireNonNullElseGet(TimeKernels.comparison(o, test), () -> o.binary(test));
+    }
+
+    @SuppressWarnings("CompareToZero") // Long.compare gives -1, 0 or 1, which picks a bit without a branch.
+    static Longs compare(int outcomes, Vector one, Vector other, int size) {
+        Longs left = Vectors.longsOf(one);
+        Longs right = Vectors.longsOf(other);
+        if (left == null || right == null) {
+            return compareObjects(outcomes, one, other, size);
+        }
+        int scale = Math.max(left.form().scale(), right.form().scale());
+        long[] first = NumberKernels.rescale(left, scale, size);
+        long[] second = NumberKernels.rescale(right, scale, size);
+        if (first == null
+                || second == null
+                || left.form().kind() != right.form().kind()) {
+            return compareObjects(outcomes, one, other, size);
+        }
+        var results = new long[size];
+        for (int row = 0; row < size; row++) {
+            results[row] = (outcomes >> (1 + Long.compare(first[row], second[row]))) & 1;
+        }
+        return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
+    }
+
+    private static Longs compareObjects(int outcomes, Vector left, Vector right, int size) {
+        var results = new long[size];
+        var nulls = new boolean[size];
+        for (int row = 0; row < size; row++) {
+            nulls[row] = left.isNull(row) || right.isNull(row);
+            if (!nulls[row]) {
+                results[row] = (outcomes >> (1 + Integer.signum(Values.compare(left.get(row), right.get(row))))) & 1;
+            }
+        }
+        return new Longs(LongForm.BOOLEAN, results, nulls);
+    }
+
+    static Kernel notDistinct(KernelOperands o) {
+        return o.binary((left, right, size) -> {
+            Longs equal = compare(EQUAL, left, right, size);
+            if (equal.nulls() == null) {
+                return equal;
+            }
+            var results = new long[size];
+            for (int row = 0; row < size; row++) {
+                results[row] = equal.isTrue(row) || (left.isNull(row) && right.isNull(row)) ? 1 : 0;
+            }
+            return new Longs(LongForm.BOOLEAN, results, null);
+        });
+    }
+
+    /** A long list is left to the row evaluator, which hashes it. */
+    static Kernel in(KernelOperands o) {
+        Expression value = o.call().argument(0);
+        List<Expression> tests = o.call().arguments().stream()
+                .skip(1)
+                .<Expression>map(item -> new Expression.Call(Function.EQUAL, List.of(value, item), Type.BOOLEAN))
+                .toList();
+        return tests.size() > 16 ? null : o.compiler().compile(new Expression.Call(Function.OR, tests, Type.BOOLEAN));
+    }
+
+    /** {@code deciding} is the value of any one argument that is also the result: FALSE for AND, and TRUE for OR. */
+    static Kernel connective(KernelOperands o, boolean deciding) {
+        List<Lazy> operands = Lazy.allOf(o);
+        long flip = deciding ? 0 : 1;
+        return batch -> {
+            int size = batch.size();
+            var decided = new long[size];
+            boolean[] unknown = null;
+            for (Lazy each : operands) {
+                Vector operand = each.where(batch, row -> decided[row] == 0);
+                if (operand instanceof Longs longs && longs.nulls() == null) {
+                    long[] values = longs.values();
+                    for (int row = 0; row < size; row++) {
+                        decided[row] |= values[row] ^ flip;
+                    }
+                    continue;
+                }
+                unknown = unknown == null ? new boolean[size] : unknown;
+                for (int row = 0; row < size; row++) {
+                    unknown[row] |= operand.isNull(row);
+                    decided[row] |= !operand.isNull(row) && operand.isTrue(row) == deciding ? 1 : 0;
+                }
+            }
+            for (int row = 0; unknown != null && row < size; row++) {
+                unknown[row] &= decided[row] == 0;
+            }
+            for (int row = 0; row < size; row++) {
+                decided[row] ^= flip;
+            }
+            return new Longs(LongForm.BOOLEAN, decided, unknown);
+        };
+    }
+
+    /** An argument that only some rows need. */
+    private record Lazy(Kernel kernel, boolean cheap) {
+        static List<Lazy> allOf(KernelOperands o) {
+            return o.call().arguments().stream()
+                    .map(argument -> new Lazy(
+                            o.compiler().compile(argument), o.compiler().isCheap(argument)))
+                    .toList();
+        }
+
+        /** The other rows get any of its values. */
+        Vector where(Batch batch, IntPredicate needed) {
+            if (cheap) {
+                return kernel.apply(batch);
+            }
+            var rows = new int[batch.size()];
+            var places = new int[rows.length];
+            int count = 0;
+            for (int row = 0; row < rows.length; row++) {
+                if (needed.test(row)) {
+                    places[row] = count;
+                    rows[count++] = row;
+                }
+            }
+            if (count == 0) {
+                return Vectors.nulls(rows.length);
+            }
+            Vector values = kernel.apply(batch.select(rows, count));
+            return count == rows.length ? values : values.select(places, rows.length);
+        }
+    }
+
+    static Kernel not(KernelOperands o) {
+        return o.unary(0, (truth, size) -> {
+            long[] values = truth.values();
+            var results = new long[size];
+            for (int row = 0; row < size; row++) {
+                results[row] = values[row] ^ 1;
+            }
+            return new Longs(LongForm.BOOLEAN, results, truth.nulls());
+        });
+    }
+
+    static Kernel isNull(KernelOperands o) {
+        Kernel operand = o.get(0);
+        return batch -> {
+            Vector value = operand.apply(batch);
+            var results = new long[batch.size()];
+            for (int row = 0; row < results.length; row++) {
+                results[row] = value.isNull(row) ? 1 : 0;
+            }
+            return new Longs(LongForm.BOOLEAN, results, null);
+        };
+    }
+
+    /** A result is evaluated only for the rows that take it, as its condition often guards against a costly failure. */
+    static Kernel choice(KernelOperands o) {
+        List<Lazy> arguments = Lazy.allOf(o);
+        return batch -> {
+            int size = batch.size();
+            var places = new int[size];
+            Arrays.fill(places, -1);
+            var results = new VectorBuilder(size);
+            for (int at = 0, taken = 0; taken < size; at += 2) {
+                boolean otherwise = at == arguments.size() - 1;
+                Vector condition = otherwise ? null : arguments.get(at).where(batch, row -> places[row] < 0);
+                var rows = new int[size];
+                int count = 0;
+                for (int row = 0; row < size; row++) {
+                    rows[count] = row;
+                    count += (places[row] < 0 ? 1 : 0) & (otherwise || condition.isTrue(row) ? 1 : 0);
+                }
+                if (count > 0) {
+                    Vector result =
+                            arguments.get(otherwise ? at : at + 1).kernel().apply(batch.select(rows, count));
+                    if (count == size) {
+                        return result;
+                    }
+                    results.add(result, null, 0, count);
+                }
+                for (int index = 0; index < count; index++) {
+                    places[rows[index]] = taken++;
+                }
+            }
+            return results.build().select(places, size);
+        };
+    }
+
+    static Kernel coalesce(KernelOperands o) {
+        List<Lazy> arguments = Lazy.allOf(o);
+        return batch -> {
+            Vector result = arguments.getFirst().kernel().apply(batch);
+            for (Lazy next : arguments.subList(1, arguments.size())) {
+                boolean[] nulls = nullsOf(result, batch.size());
+                if (nulls == null) {
+                    break;
+                }
+                result = pick(nulls, next.where(batch, row -> nulls[row]), result, batch.size());
+            }
+            return result;
+        };
+    }
+
+    /** It may be null if there are none. */
+    static boolean[] nullsOf(Vector values, int size) {
+        Longs longs = Vectors.longsOf(values);
+        if (longs != null) {
+            return longs.nulls();
+        }
+        var nulls = new boolean[size];
+        for (int row = 0; row < size; row++) {
+            nulls[row] = values.isNull(row);
+        }
+        return nulls;
+    }
+
+    static Kernel nullIf(KernelOperands o) {
+        return o.binary((value, other, size) -> {
+            Longs equal = compare(EQUAL, value, other, size);
+            var hidden = new boolean[size];
+            for (int row = 0; row < size; row++) {
+                hidden[row] = equal.isTrue(row);
+            }
+            return pick(hidden, Vectors.nulls(size), value, size);
+        });
+    }
+
+    static Kernel extreme(KernelOperands o, int better) {
+        return o.all().stream()
+                .reduce((first, second) ->
+                        KernelOperands.binary(first, second, (best, next, size) -> extreme(better, best, next, size)))
+                .orElseThrow();
+    }
+
+    /** NULL loses. Of equal values the first wins, which shows in a numeric's scale. */
+    static Vector extreme(int better, Vector best, Vector next, int size) {
+        Longs wins = compare(better, next, best, size);
+        var replaced = new boolean[size];
+        for (int row = 0; row < size; row++) {
+            replaced[row] = wins.isTrue(row) || best.isNull(row);
+        }
+        return pick(replaced, next, best, size);
+    }
+
+    private static Vector pick(boolean[] chosen, Vector ifChosen, Vector otherwise, int size) {
+        var places = new int[size];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            int one = chosen[row] ? 1 : 0;
+            places[row] = row + one * size;
+            count += one;
+        }
+        if (count == 0 || count == size) {
+            return count == 0 ? otherwise : ifChosen;
+        }
+        return Vectors.concatenate(new Vector[] {otherwise, ifChosen}, new int[] {size, size})
+                .select(places, size);
+    }
+}
