@@ -201,7 +201,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         return new Pressure(
                 states.unsavedBytes().get() / (UNSAVED_SHARE * heapBudgetBytes),
                 states.pinnedBytes().get() / ((1 - UNSAVED_SHARE) * heapBudgetBytes),
-                freeDiskBytes());
+                freeDiskBytes(),
+                replicas.values().stream().anyMatch(Replica::awaitsSeal));
     }
 
     /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */

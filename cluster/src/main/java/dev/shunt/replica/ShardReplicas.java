@@ -84,8 +84,9 @@ public interface ShardReplicas {
      *
      * @param unsaved changes that no checkpoint has written yet
      * @param pinned changes that only open snapshots keep alive
+     * @param awaitsEpoch whether an epoch would free memory or files even if nothing is written, as when a merge has ended
      */
-    record Pressure(double unsaved, double pinned, long freeDiskBytes) {
+    record Pressure(double unsaved, double pinned, long freeDiskBytes, boolean awaitsEpoch) {
         /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
         public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
     }

@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Transports within one process, whose replies a test can delay or garble. */
 public final class LocalNetwork {
     private final Map<NodeId, Member> members = new ConcurrentHashMap<>();
     private final Map<String, UnaryOperator<CompletableFuture<byte[]>>> tampering = new ConcurrentHashMap<>();
+    private final Map<String, Consumer<Object>> watchers = new ConcurrentHashMap<>();
 
     public Transport join(NodeId node) {
         Member member = new Member(node);
@@ -28,6 +30,10 @@ public final class LocalNetwork {
 
     void tamperWithReplies(String endpoint, UnaryOperator<CompletableFuture<byte[]>> change) {
         tampering.put(endpoint, change);
+    }
+
+    void watchRequests(String endpoint, Consumer<Object> watcher) {
+        watchers.put(endpoint, watcher);
     }
 
     private final class Member implements Transport {
@@ -49,6 +55,7 @@ public final class LocalNetwork {
             if (peer == null) {
                 return CompletableFuture.failedFuture(new IOException(to + " is down"));
             }
+            watchers.getOrDefault(endpoint.name(), _ -> {}).accept(request);
             CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(Codec.encode(request))
                     .thenCompose(bytes -> peer.handlers.get(endpoint.name()).handle(self, bytes));
             return tampering

@@ -35,6 +35,7 @@ final class Checkpointer {
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
     private static final Duration SHORT_WAIT = Duration.ofMillis(200);
+    private static final Duration IDLE_AFTER = Duration.ofSeconds(1);
     private static final double PRESSURE_THAT_FORCES = 0.35;
 
     private final LeaderTerm term;
@@ -108,6 +109,11 @@ final class Checkpointer {
         return saving
                 && progress.stream().anyMatch(FillProgress::finished)
                 && term.loop().since(workedAt).compareTo(SHORT_WAIT) < 0;
+    }
+
+    /** Merges take effect at a seal, so without this an idle cluster would never free a dropped store's files. */
+    boolean wantsAnEmptyEpoch() {
+        return !saving && term.loop().since(workedAt).compareTo(IDLE_AFTER) >= 0 && roster.awaitsEpoch();
     }
 
     boolean isDue() {

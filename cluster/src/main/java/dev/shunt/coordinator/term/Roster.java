@@ -265,6 +265,10 @@ public final class Roster {
                 .orElse(0);
     }
 
+    public boolean awaitsEpoch() {
+        return up.values().stream().anyMatch(report -> report.pressure().awaitsEpoch());
+    }
+
     public Retention retention() {
         return up.values().stream()
                 .map(Report::retention)

@@ -118,7 +118,7 @@ public final class FileServer {
     }
 
     /** @param remains whether filler will do for what cannot be read */
-    record Read(long offer, RunFile file, long offset, int length, boolean remains) {}
+    public record Read(long offer, RunFile file, long offset, int length, boolean remains) {}
 
     record Chunk(byte[] bytes, int checksum) {}
 

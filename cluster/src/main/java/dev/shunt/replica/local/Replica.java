@@ -163,6 +163,11 @@ public final class Replica {
         return led.cut(parent, checkpoint);
     }
 
+    public boolean awaitsSeal() {
+        LeaderState led = state;
+        return led != null && led.awaitsSeal();
+    }
+
     /** Shows the files and all known manifests, while no file is being deleted. Fails if there is no folder. */
     public <T> CompletableFuture<T> inspect(BiFunction<ReplicaFiles, List<Manifest>, T> inspector) {
         return call(() -> {

@@ -6,13 +6,22 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.ShardId;
-import java.util.List;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.trace.files.FileRun;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 
-/** A led shard, which counts what it holds in memory, and fails as the real one does once it is taken away. */
+/** The real state of a led shard, over files in memory. It counts what it holds, and fails once its replica is taken away. */
 final class LedState implements ShardState {
     private final World world;
     private final ShardId shard;
@@ -21,24 +30,23 @@ final class LedState implements ShardState {
     private final NavigableMap<Long, Long> writesAtCut = new TreeMap<>();
     private long writes;
     private int openSnapshots;
-    private boolean closed;
     private boolean replaced;
 
-    LedState(World world, ShardId shard, Image start) {
+    LedState(World world, ShardId shard, Image start, StateResources resources) {
         this.world = world;
         this.shard = shard;
         this.start = start;
-        state = start.contents().copy();
+        state = start.contents().copy(resources);
         writesAtCut.put(0L, 0L);
     }
 
     Image cut(CheckpointId parent, CheckpointId checkpoint) {
         writesAtCut.put(checkpoint.number(), writes);
-        return new Image(checkpoint, parent, open().copy());
+        return new Image(checkpoint, parent, state.copy());
     }
 
     long writesSince(CheckpointId installed) {
-        return closed ? 0 : writes - writesAtCut.floorEntry(installed.number()).getValue();
+        return isOpen() ? writes - writesAtCut.floorEntry(installed.number()).getValue() : 0;
     }
 
     int openSnapshots() {
@@ -46,71 +54,74 @@ final class LedState implements ShardState {
     }
 
     boolean isOpen() {
-        return !closed;
+        return state.isOpen();
+    }
+
+    boolean awaitsSeal() {
+        return state.awaitsSeal();
     }
 
     /** The replica under it is gone, so its snapshots end too. */
     void replace() {
-        closed = true;
+        close();
         replaced = true;
     }
 
     @Override
-    public Set<Integer> spaces() {
-        return open().spaces();
+    public SortedSet<Space> heldSpaces() {
+        return state.heldSpaces();
     }
 
     @Override
-    public void create(int space) {
-        open().create(space);
+    public Map<String, Trace> traces(Space space) {
+        return state.traces(space);
     }
 
     @Override
-    public void fork(int space, int origin) {
-        open().fork(space, origin);
+    public Optional<byte[]> note(Space space) {
+        return state.note(space);
     }
 
     @Override
-    public void drop(int space) {
-        open().drop(space);
+    public void put(Space space, Map<String, Trace> traces) {
+        Set<Run> added = runsOf(traces);
+        for (Space held : runsOf(state.traces(space)).isEmpty() ? state.heldSpaces() : Set.of(space)) {
+            added.removeAll(runsOf(state.traces(held)));
+        }
+        if (!added.isEmpty()) {
+            world.tell(observer -> observer.writing(space.store().number()));
+        }
+        state.put(space, traces);
+        writes += added.stream()
+                .filter(run -> !(run instanceof FileRun))
+                .mapToLong(Run::rows)
+                .sum();
+    }
+
+    private static Set<Run> runsOf(Map<String, Trace> traces) {
+        var runs = new HashSet<Run>();
+        traces.values().forEach(trace -> runs.addAll(trace.runs()));
+        return runs;
     }
 
     @Override
-    public void put(int space, byte[] key, byte[] value) {
-        world.tell(observer -> observer.writing(space, key));
-        open().put(space, key, value);
-        writes++;
+    public void note(Space space, byte[] note) {
+        state.note(space, note);
     }
 
     @Override
-    public void delete(int space, byte[] key) {
-        open().delete(space, key);
-        writes++;
+    public void drop(Space space) {
+        state.drop(space);
     }
 
     @Override
-    public Usage usage(int space) {
-        return open().usage(space);
-    }
-
-    @Override
-    public byte[] get(int space, byte[] key) {
-        return open().get(space, key);
-    }
-
-    @Override
-    public byte[][] getAll(int space, List<byte[]> keys) {
-        return open().getAll(space, keys);
-    }
-
-    @Override
-    public Entries scan(int space, byte[] prefix, byte[] from) {
-        return open().scan(space, prefix, from);
+    public RunStore runs() {
+        return state.runs();
     }
 
     @Override
     public StateSnapshot seal() {
-        StateSnapshot snapshot = open().seal();
+        StateSnapshot snapshot = state.seal();
         if (!start.id().equals(CheckpointId.ORIGIN)) {
             world.tell(observer -> observer.sealed(shard, start.contents(), snapshot));
         }
@@ -120,14 +131,7 @@ final class LedState implements ShardState {
 
     @Override
     public void close() {
-        closed = true;
-    }
-
-    private MemoryState open() {
-        if (closed) {
-            throw new StorageException("the state is closed");
-        }
-        return state;
+        state.close();
     }
 
     private final class Sealed implements StateSnapshot {
@@ -138,23 +142,18 @@ final class LedState implements ShardState {
         }
 
         @Override
-        public long approximateBytes(int space, byte[] from, byte[] until) {
-            return intact().approximateBytes(space, from, until);
+        public SortedSet<Space> heldSpaces() {
+            return intact().heldSpaces();
         }
 
         @Override
-        public byte[] get(int space, byte[] key) {
-            return intact().get(space, key);
+        public Map<String, Trace> traces(Space space) {
+            return intact().traces(space);
         }
 
         @Override
-        public byte[][] getAll(int space, List<byte[]> keys) {
-            return intact().getAll(space, keys);
-        }
-
-        @Override
-        public Entries scan(int space, byte[] prefix, byte[] from) {
-            return intact().scan(space, prefix, from);
+        public Optional<byte[]> note(Space space) {
+            return intact().note(space);
         }
 
         @Override

@@ -8,6 +8,8 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.state.StateResources;
+import dev.shunt.testing.RandomSizes;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
@@ -43,6 +45,7 @@ public final class SimulatedReplicas implements ShardReplicas {
     private final SimulatedDisk disk;
     private final Hardware hardware;
     private final EventLoop thread;
+    private final StateResources resources;
     private final SortedMap<ShardId, List<LedState>> led = new TreeMap<>();
     private Duration busyUntil = Duration.ZERO;
 
@@ -59,6 +62,11 @@ public final class SimulatedReplicas implements ShardReplicas {
         this.transport = transport;
         this.disk = disk;
         this.hardware = hardware;
+        resources = new StateResources(
+                RandomSizes.of(world.between(0, 1_000_000)),
+                merge -> thread.schedule(world.upTo(hardware.slowestOperation), merge),
+                merge -> thread.schedule(world.upTo(hardware.slowestCopy), merge),
+                disk::freeBytes);
         transport.serve(STAGE, (_, stage) -> stage(stage));
         transport.serve(EXPORT, (_, shard) -> unreliably(() -> disk.get(shard)));
     }
@@ -84,7 +92,7 @@ public final class SimulatedReplicas implements ShardReplicas {
                 throw new StorageException("the replica does not hold the checkpoint");
             }
             disk.put(shard, disk.get(shard).install(recorded));
-            statesOf(shard).add(new LedState(world, shard, disk.get(shard).installed()));
+            statesOf(shard).add(new LedState(world, shard, disk.get(shard).installed(), resources));
             return statesOf(shard).getLast();
         });
     }
@@ -153,7 +161,11 @@ public final class SimulatedReplicas implements ShardReplicas {
                     .mapToLong(state -> state.writesSince(installed))
                     .sum();
         }
-        return new Pressure((double) unsaved / hardware.unsavedWrites, 0, disk.freeBytes());
+        return new Pressure(
+                (double) unsaved / hardware.unsavedWrites,
+                0,
+                disk.freeBytes(),
+                led.values().stream().flatMap(List::stream).anyMatch(LedState::awaitsSeal));
     }
 
     /** What the real replica does when it finds damage. */

@@ -55,6 +55,7 @@ public class LeaderState implements ShardState {
     /** The runs on the heap that a checkpoint is writing. Merged with later ones, their rows would be written twice. */
     private Set<Run> cutRuns = Set.of();
 
+    private volatile boolean filedMuch;
     private volatile boolean closed;
 
     /** Opens the installed checkpoint. */
@@ -153,6 +154,7 @@ public class LeaderState implements ShardState {
             replace(each.replacements(), contents -> !contents.onHeap().isEmpty());
         }
         filed.clear();
+        filedMuch = false;
         merges.collect(
                 spaces.keySet(),
                 results -> replace(results, contents -> !contents.filed().isEmpty()));
@@ -241,13 +243,14 @@ public class LeaderState implements ShardState {
 
     private synchronized void onFiled(Cut.Filed runs, HeapAccount.Span span) {
         filed.add(runs);
+        filedMuch |= cutRuns.stream().mapToLong(Run::heapBytes).sum() > resources.smallBytes() / 16;
         cutRuns = Set.of();
         span.saved();
     }
 
-    /** Whether a merge has ended, so that an epoch and a checkpoint would free files even if nothing is written. */
+    /** Whether a merge or a large checkpoint has ended, so that a seal would free something even if nothing is written. */
     public boolean awaitsSeal() {
-        return !closed && merges.hasResults();
+        return !closed && (filedMuch || merges.hasResults());
     }
 
     public boolean isOpen() {
