@@ -73,7 +73,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BACKGROUND.daemons("merge-large-"));
         try {
             resources = new Resources(
-                    new StateResources(sizes, smallMerges, largeMerges, this::diskBytesForMerges),
+                    new StateResources(sizes, smallMerges, largeMerges, this::freeDiskBytes),
                     new Scratch(this.folder.resolve("scratch")),
                     executor);
             recover();
@@ -203,12 +203,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 states.pinnedBytes().get() / ((1 - UNSAVED_SHARE) * heapBudgetBytes),
                 freeDiskBytes(),
                 replicas.values().stream().anyMatch(Replica::awaitsSeal));
-    }
-
-    /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */
-    private long diskBytesForMerges() {
-        long free = freeDiskBytes();
-        return Math.max(free - Pressure.LEAST_FREE_DISK_BYTES, free / 4);
     }
 
     private long freeDiskBytes() {

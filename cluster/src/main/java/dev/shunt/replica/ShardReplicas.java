@@ -2,6 +2,7 @@ package dev.shunt.replica;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Space;
@@ -87,7 +88,6 @@ public interface ShardReplicas {
      * @param awaitsEpoch whether an epoch would free memory or files even if nothing is written, as when a merge has ended
      */
     record Pressure(double unsaved, double pinned, long freeDiskBytes, boolean awaitsEpoch) {
-        /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
-        public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
+        public static final long LEAST_FREE_DISK_BYTES = StateResources.LEAST_FREE_DISK_BYTES;
     }
 }

@@ -78,6 +78,9 @@ class DamageTest {
         rig.write(ROWS, ROWS + 100);
         rig.save();
         rig.recorded = rig.next();
+        if (name.equals("installed")) {
+            rig.node(A).install(rig.recorded).join();
+        }
         rig.stop(A);
         Path file = rig.files(A, name).getFirst();
         Rig.flipMiddleByte(file);
@@ -156,7 +159,7 @@ class DamageTest {
         rig.start(A);
         rig.node(B).repair(SHARD, A).join();
         assertRows(rig.lead(B), SPACE, ROWS);
-        assertThat(ofB).doesNotExist();
+        assertThat(ofB).hasSameBinaryContentAs(ofA);
     }
 
     @Test

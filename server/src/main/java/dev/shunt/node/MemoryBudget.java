@@ -5,8 +5,8 @@ import dev.shunt.database.Write;
 import dev.shunt.topology.ClusterShape;
 
 /**
- * Divides a node's one memory budget. After 256 MB for the JVM itself, the launcher gives the heap five eighths. RocksDB
- * gets a quarter of that again, and the rest is for the collector and for network buffers.
+ * Divides a node's one memory budget. After 256 MB for the JVM itself, the launcher gives the heap five eighths. The
+ * rest is for the collector, for network buffers, and for the system's cache of the shards' files.
  * Each share of the heap is enforced by the part that uses it.
  */
 record MemoryBudget(long heapBytes) {
@@ -30,12 +30,14 @@ record MemoryBudget(long heapBytes) {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
 
+    /** For the runs that no checkpoint has written yet, and those that only snapshots still have. */
     long shardHeapBytes() {
-        return heapBytes * 2 / 5;
+        return heapBytes / 5;
     }
 
-    long shardNativeBytes() {
-        return heapBytes / 4;
+    /** What epochs and backfills draw on. An epoch may pass its share by half, and must find that room whatever backfills hold. */
+    long poolBytes() {
+        return epochBytes() * 3 / 2 + buildBytes();
     }
 
     /** For the rows that backfills shuffle and sort. */

@@ -34,6 +34,7 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
+import dev.shunt.work.WorkContext;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,6 +106,7 @@ public final class Node {
                         Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
                         cores,
                         memory.buildBytes())
+                .drawingOn(WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD))
                 .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);

@@ -1,11 +1,10 @@
 package dev.shunt.simulation.audit;
 
-import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.segment.Segment;
-import dev.shunt.engine.segment.SegmentCatalog;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.operator.Operators;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.storage.memory.MemoryState;
@@ -13,16 +12,10 @@ import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** What a node that has been quiet since the last checkpoint should no longer have. */
 public final class Leaks {
-    /** Those for the catalog of segments, the backfills, and the directory of overflow spaces. */
-    private static final int ENGINE_SPACES = 3;
-
-    /** Its directory, blocks and filters. */
-    private static final int MORE_SPACES_OF_A_TABLE = 3;
-
     private Leaks() {}
 
     public static List<String> on(NodeId node, SimulatedDisk disk, SimulatedReplicas replicas, ClusterState state) {
@@ -46,29 +39,13 @@ public final class Leaks {
     }
 
     private static boolean isExactly(MemoryState contents, Dataflow dataflow) {
-        long overflows = dataflow.stores().stream()
-                .flatMap(
-                        store -> store instanceof Store.Groups groups ? groups.accumulators().stream() : Stream.empty())
-                .filter(each -> each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
-                .count();
-        long tables =
-                dataflow.stores().stream().filter(Store.Table.class::isInstance).count();
-        long segments = dataflow.stores().stream()
-                .flatMap(store -> SegmentCatalog.read(contents, store.id()).stream()
-                        .filter(segment -> !(store instanceof Store.Groups groups)
-                                || groups.accumulators().stream()
-                                        .map(Accumulator::id)
-                                        .anyMatch(segment.accumulators()::contains)))
-                .map(Segment::space)
-                .distinct()
-                .count();
-        return dataflow.storesById().keySet().containsAll(SegmentCatalog.stores(contents))
-                && contents.spaces().size()
-                        == dataflow.stores().size()
-                                + segments
-                                + MORE_SPACES_OF_A_TABLE * tables
-                                + overflows
-                                + ENGINE_SPACES
-                && !ScanAudit.hasBackfills(contents);
+        Map<StoreId, Store> stores = dataflow.storesById();
+        return contents.heldSpaces().stream()
+                .allMatch(space -> space.purpose().isEmpty()
+                        && stores.containsKey(space.store())
+                        && Operators.of(stores.get(space.store()))
+                                .adopt(contents.traces(space))
+                                .keySet()
+                                .containsAll(contents.traces(space).keySet()));
     }
 }

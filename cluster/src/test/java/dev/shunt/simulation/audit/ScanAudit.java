@@ -4,6 +4,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.ProgramCompiler;
+import dev.shunt.engine.shard.ShardBackfill;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.RunningMigration;
@@ -32,11 +33,6 @@ import java.util.stream.Collectors;
  * Every generation begins at the newest checkpoint, and the journal counts exactly what checkpoints hold.
  */
 public final class ScanAudit implements Observer {
-    /** Where the engine keeps a record of each attached backfill. */
-    static final int BACKFILLS = 1 << 30;
-
-    private static final byte[] ANY = new byte[0];
-
     private record Piece(EpochId epoch, int fill, long rows) {}
 
     private final World world;
@@ -128,11 +124,10 @@ public final class ScanAudit implements Observer {
     public void sealed(ShardId shard, StateReader start, StateReader now) {
         var finished = new HashSet<>(runningFills);
         for (Backfill backfill : runningBackfills) {
-            byte[] key = StateReader.keyOf(backfill.id().number());
-            if (start.get(BACKFILLS, key) == null) {
+            if (!ShardBackfill.isAttachedIn(start, backfill.id())) {
                 backfill.fills().forEach(finished::remove);
             } else {
-                world.check(now.get(BACKFILLS, key) != null, "%s went back on %s", backfill.id(), shard);
+                world.check(ShardBackfill.isAttachedIn(now, backfill.id()), "%s went back on %s", backfill.id(), shard);
             }
         }
         finished.forEach(fill -> finishedBefore.putIfAbsent(fill, generation));
@@ -140,12 +135,6 @@ public final class ScanAudit implements Observer {
 
     public static Set<Integer> fillsOf(Plan plan) {
         return plan.transition().fills();
-    }
-
-    static boolean hasBackfills(StateReader state) {
-        try (StateReader.Entries records = state.scan(BACKFILLS, ANY, ANY)) {
-            return records.next();
-        }
     }
 
     private void checkJournal(FillProgress progress, Set<Integer> fills) {

@@ -66,7 +66,7 @@ public final class SimulatedReplicas implements ShardReplicas {
                 RandomSizes.of(world.between(0, 1_000_000)),
                 merge -> thread.schedule(world.upTo(hardware.slowestOperation), merge),
                 merge -> thread.schedule(world.upTo(hardware.slowestCopy), merge),
-                disk::freeBytes);
+                () -> Long.MAX_VALUE);
         transport.serve(STAGE, (_, stage) -> stage(stage));
         transport.serve(EXPORT, (_, shard) -> unreliably(() -> disk.get(shard)));
     }

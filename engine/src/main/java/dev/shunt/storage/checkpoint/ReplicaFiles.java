@@ -272,6 +272,7 @@ public final class ReplicaFiles {
             CheckedFiles.run(name, () -> folder.rename(name, INSTALLED));
             manifests.put(INSTALLED, manifests.get(name));
             damaged.remove(INSTALLED);
+            manifests.remove(name);
         }
         if (!isWhole(INSTALLED, id)) {
             return false;

@@ -2,6 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
+import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFile;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +32,10 @@ public final class FileMaker {
     }
 
     /** The file stays for as long as the pin, which is the caller's to close even if this fails. */
-    NewFile create(Consumer<Pin> keeper) {
+    NewFile create(Consumer<Pin> keeper, CheckedFiles.Action beforeWrite) {
         String name = prefix + "-" + count.incrementAndGet() + ".runs";
         keeper.accept(replica.pin(name));
-        return new NewFile(replica.checked(), name);
+        return new NewFile(replica.checked(), name, beforeWrite);
     }
 
     CompletableFuture<?> sendAhead(RunFile file) {

@@ -142,7 +142,7 @@ public class LeaderState implements ShardState {
 
     private synchronized RunStore openRuns(boolean sendsAhead) {
         checkOpen();
-        var runs = new SpillingRuns(files, sendsAhead, openRuns::remove);
+        var runs = new SpillingRuns(files, resources, sendsAhead, openRuns::remove);
         openRuns.add(runs);
         return runs;
     }

@@ -1,12 +1,12 @@
 package dev.shunt.storage.state;
 
+import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFileWriter;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,11 +47,10 @@ final class MergeJob implements AutoCloseable {
         work.check();
         long bytes = merges.stream().mapToLong(Merge::bytes).sum();
         try {
-            if (resources.mergingBytes().addAndGet(bytes)
-                    > resources.spareDiskBytes().getAsLong()) {
-                throw new WorkFailure.DiskError("of a merge", new IOException("the disk has too little room"));
+            if (resources.mergingBytes().addAndGet(bytes) > resources.diskBytesForMerges()) {
+                throw new WorkFailure.DiskError("of a merge", new ReserveReachedException());
             }
-            try (NewFile file = files.create(pins)) {
+            try (NewFile file = files.create(pins, resources::checkRoomForTheLog)) {
                 var writer = new RunFileWriter(file);
                 merges.forEach(merge -> merge.writeTo(writer, work));
                 return writer.finish();

@@ -21,14 +21,16 @@ final class SpillingRuns implements RunStore {
     private static final long MOST_HEAP_BYTES = 1 << 20;
 
     private final FileMaker files;
+    private final StateResources resources;
     private final boolean sendsAhead;
     private final Consumer<SpillingRuns> onClose;
     private final Pins pins = new Pins();
     private final Set<NewFile> unfinished = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    SpillingRuns(FileMaker files, boolean sendsAhead, Consumer<SpillingRuns> onClose) {
+    SpillingRuns(FileMaker files, StateResources resources, boolean sendsAhead, Consumer<SpillingRuns> onClose) {
         this.files = files;
+        this.resources = resources;
         this.sendsAhead = sendsAhead;
         this.onClose = onClose;
     }
@@ -80,7 +82,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private NewFile createFile() {
-        NewFile file = files.create(pins);
+        NewFile file = files.create(pins, resources::checkRoomForTheLog);
         unfinished.add(file);
         if (closed) {
             file.close();

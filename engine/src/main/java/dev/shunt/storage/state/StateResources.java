@@ -1,6 +1,7 @@
 package dev.shunt.storage.state;
 
 import dev.shunt.batch.Sizes;
+import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.work.WorkContext;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
  * What all the shards that one node leads share.
  *
  * @param smallMerges for those that take milliseconds; lookups get slower while they wait
- * @param spareDiskBytes how much all merges together may write now
+ * @param mergingBytes what the merges under way may write
  * @param unsavedBytes of sealed runs on the heap that no file holds; only whoever schedules work can keep this in bounds
  * @param pinnedBytes of runs on the heap that only snapshots keep alive; only whoever holds those can
  */
@@ -18,12 +19,18 @@ public record StateResources(
         Sizes sizes,
         Executor smallMerges,
         Executor largeMerges,
-        LongSupplier spareDiskBytes,
+        LongSupplier freeDiskBytes,
         AtomicLong mergingBytes,
         AtomicLong unsavedBytes,
         AtomicLong pinnedBytes) {
-    public StateResources(Sizes sizes, Executor smallMerges, Executor largeMerges, LongSupplier spareDiskBytes) {
-        this(sizes, smallMerges, largeMerges, spareDiskBytes, new AtomicLong(), new AtomicLong(), new AtomicLong());
+    /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
+    public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
+
+    /** A node that cannot write its log exits. */
+    private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
+
+    public StateResources(Sizes sizes, Executor smallMerges, Executor largeMerges, LongSupplier freeDiskBytes) {
+        this(sizes, smallMerges, largeMerges, freeDiskBytes, new AtomicLong(), new AtomicLong(), new AtomicLong());
     }
 
     /** Each merge runs within the seal that starts it, and takes effect at the next. */
@@ -34,6 +41,18 @@ public record StateResources(
     /** A merge holds one block of each of a few runs. It is never refused memory, as memory is freed only through it. */
     WorkContext newWork() {
         return WorkContext.ofNode(Long.MAX_VALUE, sizes);
+    }
+
+    /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */
+    long diskBytesForMerges() {
+        long free = freeDiskBytes.getAsLong();
+        return Math.max(free - LEAST_FREE_DISK_BYTES, free / 4);
+    }
+
+    void checkRoomForTheLog() throws ReserveReachedException {
+        if (freeDiskBytes.getAsLong() < BYTES_LEFT_TO_THE_LOG) {
+            throw new ReserveReachedException();
+        }
     }
 
     /** Up to here a merge or a file is small: 4 MiB at the standard sizes. */

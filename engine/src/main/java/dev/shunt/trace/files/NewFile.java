@@ -15,6 +15,7 @@ public final class NewFile implements AutoCloseable {
 
     private final CheckedFiles files;
     private final String name;
+    private final CheckedFiles.Action beforeWrite;
     private final Folder.Output output;
     private final CRC32C checksum = new CRC32C();
     private final ByteWriter pageChecksums = new ByteWriter();
@@ -23,10 +24,11 @@ public final class NewFile implements AutoCloseable {
     private long written;
     private RunFile finished;
 
-    /** The caller has pinned the name. */
-    public NewFile(CheckedFiles files, String name) {
+    /** The caller has pinned the name. {@code beforeWrite} may refuse a write. */
+    public NewFile(CheckedFiles files, String name, CheckedFiles.Action beforeWrite) {
         this.files = files;
         this.name = name;
+        this.beforeWrite = beforeWrite;
         output = CheckedFiles.call(name, () -> files.folder().create(name));
     }
 
@@ -70,6 +72,7 @@ public final class NewFile implements AutoCloseable {
     }
 
     private void write(byte[] bytes, int length) {
+        CheckedFiles.run(name, beforeWrite);
         CheckedFiles.run(name, () -> output.append(bytes, 0, length));
         checksum.update(bytes, 0, length);
         written += length;
