@@ -1,37 +1,46 @@
 package dev.shunt.engine;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
-import dev.shunt.storage.ShardState;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.workload.DrawnWrites;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * Runs epochs of a workload's traffic through its graph, on 30 shards over real storage in one JVM. It prints the CPU
+ * Runs epochs of a workload's traffic through its graph, on 30 shards of five nodes over real storage in one JVM. It prints the CPU
  * time of the shards' threads, which a busy machine distorts less than it does time. The arguments are the workload's
- * folder, its rows, an empty folder, and the writes of an epoch.
+ * folder, its rows, an empty folder, and the writes of an epoch. {@code -Dcensus=true} also lists the dearest stores.
  */
 final class SteadyBenchmark {
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
     private static final int SHARDS = 30;
-    private static final int THREADS = 6;
+    private static final int NODES = 5;
+    private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final int LOADED_EACH_EPOCH = 200_000;
     private static final int EPOCHS_EACH_CHECKPOINT = 12;
     private static final int ROUNDS = Integer.getInteger("rounds", 5);
+
+    private static final ThreadMXBean METER = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
@@ -43,7 +52,11 @@ final class SteadyBenchmark {
     private void run(Workload workload, Path folder, int writesEachEpoch) {
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS, this::newThread);
                 var storage = new RigStorage.OnDisk(folder, SHARDS, 4L << 30, 1L << 30);
-                EngineRig rig = EngineRig.pooled(1, storage.open(), pool)) {
+                EngineRig rig = EngineRig.pooled(NODES, storage.open(), pool)) {
+            var census = new Census();
+            if (Boolean.getBoolean("census")) {
+                rig.within(NodeLimit.NONE.leaving(census));
+            }
             Plan tables = new Planner().plan(GraphVersion.EMPTY, workload.baseTables(), OPTIONS, 1);
             var writes = new DrawnWrites(workload, tables.next().catalog());
             writes.firstRows()
@@ -53,28 +66,40 @@ final class SteadyBenchmark {
             rig.fill(views.transition(), LOADED_EACH_EPOCH);
             storage.checkpoint();
             var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+            Dataflow dataflow = views.next().dataflow();
+            var writtenBefore = new HashMap<StoreId, Long>();
+            long writesOfARound = (long) EPOCHS_EACH_CHECKPOINT * writesEachEpoch;
+            rig.write(dataflow, List.of());
             for (int round = 0; round < ROUNDS; round++) {
-                measure(rig, views.next().dataflow(), writes, writesEachEpoch);
+                census.clear();
+                dataflow.stores().forEach(store -> writtenBefore.put(store.id(), rig.written(store.id())));
+                List<List<RowChange>> epochs = Stream.generate(() -> writes.traffic(writesEachEpoch))
+                        .limit(EPOCHS_EACH_CHECKPOINT)
+                        .toList();
                 long before = system.getProcessCpuTime();
+                measure(rig, dataflow, epochs, writesOfARound);
                 storage.checkpoint();
-                System.out.printf("; their checkpoint: %,d ms%n", (system.getProcessCpuTime() - before) / 1_000_000);
+                System.out.printf(
+                        "; the whole process, with the checkpoint: %.1f us%n",
+                        (system.getProcessCpuTime() - before) / 1e3 / writesOfARound);
             }
+            census.print(dataflow, store -> rig.written(store) - writtenBefore.get(store), writesOfARound);
         }
     }
 
-    private void measure(EngineRig rig, Dataflow dataflow, DrawnWrites writes, int writesEachEpoch) {
-        long nanos = cpuNanos();
-        ShardState.Usage before = rig.usage();
-        long rows = 0;
-        for (int epoch = 0; epoch < EPOCHS_EACH_CHECKPOINT; epoch++) {
-            rows += rig.write(dataflow, writes.traffic(writesEachEpoch)).rowsChanged();
-        }
+    private void measure(EngineRig rig, Dataflow dataflow, List<List<RowChange>> epochs, long writes) {
+        long nanos = ofAllThreads(METER::getThreadCpuTime);
+        long bytes = ofAllThreads(METER::getThreadAllocatedBytes);
+        long read = rig.rowsRead();
+        long changed = epochs.stream()
+                .mapToLong(epoch -> rig.write(dataflow, epoch).rowsChanged())
+                .sum();
         System.out.printf(
-                "an epoch: %,d ms of CPU, %,d rows changed, %,d entries read, %,d written",
-                (cpuNanos() - nanos) / 1_000_000 / EPOCHS_EACH_CHECKPOINT,
-                rows / EPOCHS_EACH_CHECKPOINT,
-                (rig.usage().read() - before.read()) / EPOCHS_EACH_CHECKPOINT,
-                (rig.usage().written() - before.written()) / EPOCHS_EACH_CHECKPOINT);
+                "a write: %.1f us of the shards' threads, %,d bytes allocated, %.1f rows changed, %.1f read",
+                (ofAllThreads(METER::getThreadCpuTime) - nanos) / 1e3 / writes,
+                (ofAllThreads(METER::getThreadAllocatedBytes) - bytes) / writes,
+                (double) changed / writes,
+                (double) (rig.rowsRead() - read) / writes);
     }
 
     private Thread newThread(Runnable work) {
@@ -83,9 +108,7 @@ final class SteadyBenchmark {
         return thread;
     }
 
-    private long cpuNanos() {
-        return threads.stream()
-                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
-                .sum();
+    private long ofAllThreads(LongUnaryOperator measure) {
+        return threads.stream().mapToLong(Thread::threadId).map(measure).sum();
     }
 }

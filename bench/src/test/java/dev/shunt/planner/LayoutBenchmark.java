@@ -10,7 +10,6 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.wiring.Lifting;
-import dev.shunt.storage.ShardState;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.workload.DrawnWrites;
 import dev.shunt.workload.Workload;
@@ -123,7 +122,8 @@ final class LayoutBenchmark {
     }
 
     private void printLiveWork(DrawnWrites writes) {
-        ShardState.Usage before = rig.usage();
+        long readBefore = rig.rowsRead();
+        long changedBefore = rig.rowsTouched() - readBefore;
         long changed = 0;
         for (int epoch = 0; epoch < EPOCHS; epoch++) {
             changed += rig.write(plan.next().dataflow(), writes.traffic(WRITES_EACH_EPOCH))
@@ -133,8 +133,8 @@ final class LayoutBenchmark {
         System.out.printf(
                 "a live write: %.1f rows changed, %.1f entries read, %.1f written%n",
                 changed / count,
-                (rig.usage().read() - before.read()) / count,
-                (rig.usage().written() - before.written()) / count);
+                (rig.rowsRead() - readBefore) / count,
+                (rig.rowsTouched() - rig.rowsRead() - changedBefore) / count);
     }
 
     private static List<Store.Derived> derived(Dataflow dataflow) {

@@ -183,8 +183,7 @@ class BackfillTest {
         for (int epoch = 0; epoch < 4; epoch++) {
             assertThat(start(dataflow(FACTS, SUMS, total), List.of()).filled()).isEqualTo(epoch == 3);
         }
-        assertThat(rig.usage(SUMS.id()).written() + rig.usage(total.id()).written())
-                .isZero();
+        assertThat(rig.written(SUMS.id()) + rig.written(total.id())).isZero();
         assertMatchesOracle(rig, dataflow(FACTS, SUMS, total));
     }
 

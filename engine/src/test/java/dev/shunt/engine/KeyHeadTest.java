@@ -55,7 +55,7 @@ class KeyHeadTest {
 
         rig.write(dataflow, List.of(row(FACTS, 5, 7, -1)));
 
-        assertThat(rig.usage(BY_GROUP.id()).written()).isEqualTo(2);
+        assertThat(rig.written(BY_GROUP.id())).isEqualTo(2);
         assertThat(entries()).isEqualTo(1);
     }
 

@@ -27,7 +27,6 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.storage.ShardState;
 import dev.shunt.testing.EngineRig;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Counts the entries that an epoch reads and writes, over stores that are far larger than its changes. */
+/** Counts the rows that an epoch reads and writes, over stores that are far larger than its changes. */
 class WorkFollowsChangesTest {
     private static final int ROWS = 3000;
 
@@ -51,27 +50,26 @@ class WorkFollowsChangesTest {
         rig.write(dataflow, each(0, ROWS, id -> row(FACTS, id, 7, id)));
     }
 
-    private long entriesTouchedBy(RowChange... changes) {
-        ShardState.Usage before = rig.usage();
+    private long rowsTouchedBy(RowChange... changes) {
+        long before = rig.rowsTouched();
         assertThat(rig.write(dataflow, List.of(changes)).rowsChanged())
                 .as("the rows that stores take in and joins give")
                 .isLessThanOrEqualTo(4L * changes.length);
-        ShardState.Usage after = rig.usage();
-        return after.read() + after.written() - before.read() - before.written();
+        return rig.rowsTouched() - before;
     }
 
     @Test
     void anIdleEpochTouchesNothing() {
         load(FACTS, byGroup(3, FACTS));
 
-        assertThat(entriesTouchedBy()).isZero();
+        assertThat(rowsTouchedBy()).isZero();
     }
 
     @Test
     void anUpdateStopsAtAInputThatDoesNotReadItsColumn() {
         load(FACTS, sums(3, stored(FACTS), column(1), column(0)));
 
-        assertThat(entriesTouchedBy(row(FACTS, 5, 7, -1)))
+        assertThat(rowsTouchedBy(row(FACTS, 5, 7, -1)))
                 .as("the table's listing and block, and then its pending row and the listing again")
                 .isEqualTo(4);
     }
@@ -82,7 +80,7 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, index(4, flow(joined(JoinKind.INNER, facts, OTHERS), columns(1, 2, 3))));
         rig.write(dataflow, List.of(row(OTHERS, 7, 1, 1)));
 
-        assertThat(entriesTouchedBy(row(OTHERS, 7, 1, 2)))
+        assertThat(rowsTouchedBy(row(OTHERS, 7, 1, 2)))
                 .as("only what replacing the table's one block takes")
                 .isEqualTo(7);
     }
@@ -92,7 +90,7 @@ class WorkFollowsChangesTest {
         Store sums = sums(3, stored(FACTS), column(1), column(2));
         load(FACTS, sums);
 
-        assertThat(rig.usage(sums.id()).written()).isEqualTo(1);
+        assertThat(rig.written(sums.id())).isEqualTo(1);
     }
 
     @Test
@@ -101,7 +99,7 @@ class WorkFollowsChangesTest {
         load(FACTS, greatest);
 
         for (long id = ROWS - 1; id > ROWS - 100; id--) {
-            assertThat(entriesTouchedBy(EngineRig.delete(FACTS, id))).isLessThan(40);
+            assertThat(rowsTouchedBy(EngineRig.delete(FACTS, id))).isLessThan(40);
             assertThat(rows(rig, greatest)).containsExactly(List.of(7L, id, id - 1));
         }
     }
@@ -114,8 +112,8 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, others, sums(5, joined(kind, facts, others), column(0), column(1)));
         rig.write(dataflow, List.of(row(OTHERS, 1, 7, 1)));
 
-        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
-        assertThat(entriesTouchedBy(EngineRig.delete(FACTS, 9L))).isLessThan(18);
+        assertThat(rowsTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
+        assertThat(rowsTouchedBy(EngineRig.delete(FACTS, 9L))).isLessThan(18);
         assertMatchesOracle(rig, dataflow);
     }
 
@@ -127,8 +125,8 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, others, sums(5, joined(kind, facts, others), column(0), column(1)));
         rig.write(dataflow, each(0, 200, id -> row(OTHERS, id, 7, 1)));
 
-        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
-        assertThat(entriesTouchedBy(EngineRig.delete(OTHERS, 9L))).isLessThan(18);
+        assertThat(rowsTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
+        assertThat(rowsTouchedBy(EngineRig.delete(OTHERS, 9L))).isLessThan(18);
         assertMatchesOracle(rig, dataflow);
     }
 
@@ -145,7 +143,7 @@ class WorkFollowsChangesTest {
                 Optional.empty());
         load(FACTS, top);
 
-        assertThat(entriesTouchedBy(row(FACTS, 0, 7, 5000))).isLessThan(20);
+        assertThat(rowsTouchedBy(row(FACTS, 0, 7, 5000))).isLessThan(20);
         assertThat(rows(rig, top))
                 .containsExactly(List.of(7L, 5000L, 1L), List.of(7L, ROWS - 1L, 2L), List.of(7L, ROWS - 2L, 3L));
     }

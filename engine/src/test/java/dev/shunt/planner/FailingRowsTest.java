@@ -353,11 +353,11 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
                 var rig = new PlannerRig(postgres, graph("SELECT (SELECT count(*) FROM " + from + ") FROM orders o"))) {
             rig.mirror(
                     "DELETE FROM events; INSERT INTO events SELECT i, 'ping', 'none' FROM generate_series(10, 509) i");
-            long before = rig.entriesTouched();
+            long before = rig.rowsTouched();
 
             rig.epoch(List.of(new PlannerRig.Write("orders", "INSERT INTO orders VALUES (1000, 1, '1')")), 0);
 
-            assertThat(rig.entriesTouched() - before).isLessThan(100);
+            assertThat(rig.rowsTouched() - before).isLessThan(100);
             assertThat(rig.read("v")).containsExactly(List.of("0"), List.of("0"));
         }
     }

@@ -68,11 +68,11 @@ JOIN routes r ON r.firm = s.firm AND r.depot = s.depot
     void theFirstRowOfAFirmDoesNotSendAllItsOthersThroughASubquery(String correlation) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, closedDepots(correlation))) {
-            long before = rig.entriesTouched();
+            long before = rig.rowsTouched();
 
             rig.mirror("INSERT INTO closures VALUES (1, 7)");
 
-            assertThat(rig.entriesTouched() - before).isLessThan(ROWS);
+            assertThat(rig.rowsTouched() - before).isLessThan(ROWS);
             rig.verify("after the write");
         }
     }
@@ -99,7 +99,7 @@ JOIN closures c ON c.firm = p.firm AND c.depot = s.depot
     private static void assertNoProduct(String query) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
-            assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);
+            assertThat(rig.rowsTouched()).isLessThan(ROWS * ROWS / 4);
             rig.verify("after the load");
         }
     }

@@ -120,9 +120,9 @@ JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depo
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
             rig.mirror("INSERT INTO scans SELECT id, firm, '2001-01-01' FROM parcels");
-            long before = rig.entriesTouched();
+            long before = rig.rowsTouched();
             rig.mirror("INSERT INTO " + insert);
-            return rig.entriesTouched() - before;
+            return rig.rowsTouched() - before;
         }
     }
 
@@ -179,7 +179,7 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
     void noProductIsStoredOrWorkedThrough(String query) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
-            assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);
+            assertThat(rig.rowsTouched()).isLessThan(ROWS * ROWS / 4);
             rig.verify("after the load");
         }
     }
@@ -187,11 +187,11 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
     private static void oneWriteReadsNoWholeTable(String query) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
-            long before = rig.entriesTouched();
+            long before = rig.rowsTouched();
 
             rig.mirror("INSERT INTO parcels VALUES (0, 0, '0', '{a}', 1)");
 
-            assertThat(rig.entriesTouched() - before).isLessThan(ROWS / 4);
+            assertThat(rig.rowsTouched() - before).isLessThan(ROWS / 4);
             rig.verify("after the write");
         }
     }

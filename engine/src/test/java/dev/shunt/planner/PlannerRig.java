@@ -111,10 +111,10 @@ final class PlannerRig implements AutoCloseable {
         engine.write(running, changes);
     }
 
-    /** Moves the clock, and gives the number of entries that this reads and writes. */
+    /** Moves the clock, and gives the number of rows that this reads and writes. */
     long tick(Instant from, Instant to) {
         Catalog.Writable ticks = live.catalog().tables().get(ClockTables.TICKS);
-        long before = entriesTouched();
+        long before = rowsTouched();
         engine.write(
                 running,
                 List.of(
@@ -123,12 +123,11 @@ final class PlannerRig implements AutoCloseable {
                                 dev.shunt.expression.Clock.constant(from).value()),
                         EngineRig.upsert(
                                 ticks, dev.shunt.expression.Clock.constant(to).value())));
-        return entriesTouched() - before;
+        return rowsTouched() - before;
     }
 
-    /** An entry can hold a block of rows, so the rows that pass between the stores count too. */
-    long entriesTouched() {
-        return engine.usage().read() + engine.usage().written() + engine.derivedRows();
+    long rowsTouched() {
+        return engine.rowsTouched();
     }
 
     private List<Write> wholeTables() {

@@ -58,9 +58,9 @@ public final class EngineRig implements AutoCloseable {
     private long epoch;
     private boolean failsOver;
     private int rangesSaved;
-    private long derivedRows;
+    private long rowsChanged;
     private NodeLimit limit = NodeLimit.NONE;
-    private Sizes sizes = Sizes.STANDARD;
+    private WorkContext pool = WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD);
 
     private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
         this.nodes = nodes;
@@ -110,7 +110,7 @@ public final class EngineRig implements AutoCloseable {
                             2,
                             buildBytes,
                             limit,
-                            WorkContext.ofNode(Long.MAX_VALUE, sizes),
+                            pool,
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
@@ -127,7 +127,7 @@ public final class EngineRig implements AutoCloseable {
 
     /** Likewise. */
     public EngineRig sized(Sizes other) {
-        sizes = other;
+        pool = WorkContext.ofNode(Long.MAX_VALUE, other);
         start(states);
         return this;
     }
@@ -200,16 +200,24 @@ public final class EngineRig implements AutoCloseable {
         }
         scheduler.await(done);
         scheduler.await(CompletableFuture.allOf(states.stream()
-                .map(state -> CompletableFuture.runAsync(() -> state.seal().close(), scheduler))
+                .map(state -> CompletableFuture.runAsync(() -> seal(state), scheduler))
                 .toArray(CompletableFuture[]::new)));
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
-        derivedRows += Math.max(0, sum.rowsChanged() - changes.size());
+        rowsChanged += sum.rowsChanged();
         dataflow = next;
         failures = sum.failures();
         if (!sum.filled()) {
             scheduler.runBackground(false);
         }
         return sum;
+    }
+
+    /** With tiny sizes, shards in memory often move their runs to files, so that reads meet both kinds. */
+    private void seal(ShardState state) {
+        state.seal().close();
+        if (state instanceof MemoryState inMemory && !pool.sizes().equals(Sizes.STANDARD) && epoch % 3 == 0) {
+            inMemory.checkpoint();
+        }
     }
 
     /** Runs an epoch in which the fills stand still. */
@@ -315,11 +323,6 @@ public final class EngineRig implements AutoCloseable {
         return states;
     }
 
-    /** The entries of one store's own space that were read and written since the last start, on all shards. */
-    public ShardState.Usage usage(StoreId store) {
-        return total(states.stream().map(state -> state.usage(store.number())));
-    }
-
     /** What a node would report as written to a store since the last start. */
     public long written(StoreId store) {
         return engines.stream()
@@ -327,20 +330,19 @@ public final class EngineRig implements AutoCloseable {
                 .sum();
     }
 
-    /** The entries read and written for all spaces that exist. */
-    public ShardState.Usage usage() {
-        return total(states.stream().flatMap(state -> state.spaces().stream().map(state::usage)));
+    /** The stored rows that epochs and backfills have decoded. */
+    public long rowsRead() {
+        return pool.rowsRead();
     }
 
-    /** The rows that derived stores have taken in and joins have given. Unlike entries, they do not depend on how rows are stored. */
-    public long derivedRows() {
-        return derivedRows;
+    /** Those, and the rows that stores have taken in and joins have given. */
+    public long rowsTouched() {
+        return rowsRead() + rowsChanged;
     }
 
-    private static ShardState.Usage total(Stream<ShardState.Usage> usages) {
-        return usages.reduce(
-                new ShardState.Usage(0, 0),
-                (sum, next) -> new ShardState.Usage(sum.read() + next.read(), sum.written() + next.written()));
+    /** What the engines hold of their nodes' memory. */
+    public long bytesHeld() {
+        return pool.bytes();
     }
 
     /** Copies the states of a rig in memory, for {@link #restart}. */

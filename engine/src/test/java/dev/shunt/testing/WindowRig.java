@@ -3,7 +3,6 @@ package dev.shunt.testing;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.Store;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -44,13 +43,8 @@ public final class WindowRig implements AutoCloseable {
         engine.write(graph.dataflow(), changes);
     }
 
-    /** The entries of the window's store that have been read and written. */
     public long entriesTouched() {
-        return graph.dataflow().stores().stream()
-                .filter(Store.Ranking.class::isInstance)
-                .map(store -> engine.usage(store.id()))
-                .mapToLong(usage -> usage.read() + usage.written())
-                .sum();
+        return engine.rowsTouched();
     }
 
     @Override
