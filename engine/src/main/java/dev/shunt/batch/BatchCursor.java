@@ -18,13 +18,16 @@ public interface BatchCursor {
     WeightedBatch next();
 
     static BatchCursor of(WeightedBatch rows, int batchRows) {
-        return of(IntStream.range(0, Math.ceilDiv(rows.size(), batchRows))
-                .mapToObj(batch -> rows.slice(batch * batchRows, Math.min(rows.size(), (batch + 1) * batchRows)))
-                .iterator());
-    }
+        return new BatchCursor() {
+            private int given;
 
-    private static BatchCursor of(Iterator<WeightedBatch> batches) {
-        return () -> batches.hasNext() ? batches.next() : null;
+            @Override
+            public WeightedBatch next() {
+                int from = given;
+                given += Math.min(batchRows, rows.size() - from);
+                return given == from ? null : rows.slice(from, given);
+            }
+        };
     }
 
     /** Each batch that has rows is replaced by those of a cursor. */

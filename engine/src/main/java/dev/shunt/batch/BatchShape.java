@@ -94,72 +94,105 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
 
     /** Sorts the rows, combines those of one position, and leaves out the ones that then add nothing. Later rows are newer. */
     public WeightedBatch consolidate(WeightedBatch rows) {
-        var sorter = new RowSorter(rows, order);
-        int[] sorted = sorter.order();
-        var newest = new int[sorted.length];
-        var targets = new int[sorted.length];
-        int count = 0;
-        for (int place = 0; place < sorted.length; place++) {
-            count += sorter.repeats(place) ? 0 : 1;
-            newest[count - 1] = Math.max(newest[count - 1], sorted[place]);
-            targets[place] = count - 1;
-        }
-        var columns = new Vector[width];
-        for (int column = 0; column < width; column++) {
-            Vector values = rows.columns()[column];
-            if (values != null) {
-                columns[column] =
-                        isTotal(column) ? Totals.sum(values, sorted, targets, count) : values.select(newest, count);
-            }
-        }
-        var weights = new long[count];
-        switch (combine) {
-            case Combine.AddWeights _ -> {
-                for (int place = 0; place < sorted.length; place++) {
-                    weights[targets[place]] = Math.addExact(weights[targets[place]], rows.weights()[sorted[place]]);
-                }
-            }
-            case Combine.AddTotals _ -> markNonZero(columns, weights);
-            case Combine.KeepLatest _ -> Arrays.setAll(weights, row -> rows.weights()[newest[row]]);
-        }
-        return new WeightedBatch(columns, weights, count).whereWeight(weight -> weight != 0);
+        return rows.size() == 0 ? rows : combine(rows, RowSorter.rank(rows, order)).rows();
     }
 
-    private void markNonZero(Vector[] columns, long[] weights) {
+    /**
+     * Rows that were combined from others.
+     *
+     * @param newest for each of them, the last of those that it came from
+     */
+    public record Combined(WeightedBatch rows, int[] newest) {}
+
+    /** Consolidates rows whose order is known. Of their columns it needs only the totals. */
+    public Combined combine(WeightedBatch rows, Ranks ranks) {
+        int[] rankOfRow = ranks.ofRow();
+        var newest = new int[ranks.count()];
+        var weights = new long[ranks.count()];
+        boolean adds = combine instanceof Combine.AddWeights;
+        int moved = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            int rank = rankOfRow[row];
+            newest[rank] = row;
+            weights[rank] = adds ? Math.addExact(weights[rank], rows.weights()[row]) : rows.weights()[row];
+            moved |= rank ^ row;
+        }
+        var columns = new Vector[width];
+        if (combine instanceof Combine.AddTotals) {
+            addTotals(rows, ranks, columns, weights);
+        }
+        var kept = new int[weights.length];
+        int count = 0;
+        for (int rank = 0; rank < kept.length; rank++) {
+            long weight = weights[rank];
+            kept[count] = rank;
+            newest[count] = newest[rank];
+            weights[count] = weight;
+            count += weight == 0 ? 0 : 1;
+        }
+        boolean unchanged = moved == 0 && count == rows.size();
+        for (int column = 0; column < width; column++) {
+            Vector values = rows.columns()[column];
+            if (isTotal(column)) {
+                columns[column] = count == kept.length ? columns[column] : columns[column].select(kept, count);
+            } else {
+                columns[column] = values == null || unchanged ? values : values.select(newest, count);
+            }
+        }
+        return new Combined(new WeightedBatch(columns, weights, count), newest);
+    }
+
+    /** Gives each rank its totals, and a weight of 1 unless those are all 0. */
+    private void addTotals(WeightedBatch rows, Ranks ranks, Vector[] columns, long[] weights) {
         var adds = new boolean[weights.length];
         for (int column = width - totals(); column < width; column++) {
+            columns[column] = Totals.sum(rows.columns()[column], rows.size(), ranks);
             Totals.flagNonZero(columns[column], adds);
         }
-        Arrays.setAll(weights, row -> adds[row] ? 1 : 0);
+        for (int rank = 0; rank < adds.length; rank++) {
+            weights[rank] = adds[rank] ? 1 : 0;
+        }
     }
 
     /** Consolidated rows as a reader sees them, once nothing older lies under them. */
     public WeightedBatch withoutTombstones(WeightedBatch rows) {
-        return combine instanceof Combine.KeepLatest ? rows.whereWeight(weight -> weight > 0) : rows;
+        return combine instanceof Combine.KeepLatest && rows.hasNegativeWeight() ? rows.whereWeight(weight -> weight > 0) : rows;
     }
 
     /** Each shard's rows, in their order, or null where it gets none. */
     public WeightedBatch[] partition(WeightedBatch rows, int shardCount) {
-        var shards = new int[rows.size()];
-        var ends = new int[shardCount + 1];
-        var key = new ByteWriter();
-        for (int row = 0; row < shards.length; row++) {
-            order.writeLeading(partitionWidth, rows, row, key);
-            shards[row] = Partitioner.shardOf(key.array(), key.size(), shardCount);
-            ends[shards[row] + 1]++;
-        }
-        for (int shard = 1; shard <= shardCount; shard++) {
-            ends[shard] += ends[shard - 1];
-        }
-        var places = new int[shards.length];
-        for (int row = 0; row < shards.length; row++) {
-            places[ends[shards[row]]++] = row;
-        }
-        WeightedBatch byShard = rows.select(places, places.length);
         var parts = new WeightedBatch[shardCount];
-        for (int shard = 0, start = 0; shard < shardCount; start = ends[shard++]) {
-            parts[shard] = start == ends[shard] ? null : byShard.slice(start, ends[shard]);
+        int[] shards = shardsOf(rows, shardCount);
+        var counts = new int[shardCount];
+        for (int shard : shards) {
+            counts[shard]++;
+        }
+        if (shards.length > 0 && counts[shards[0]] == shards.length) {
+            parts[shards[0]] = rows;
+            return parts;
+        }
+        var rowsOfShard = new int[shardCount][];
+        for (int shard = 0; shard < shardCount; shard++) {
+            rowsOfShard[shard] = counts[shard] == 0 ? null : new int[counts[shard]];
+        }
+        for (int row = shards.length - 1; row >= 0; row--) {
+            rowsOfShard[shards[row]][--counts[shards[row]]] = row;
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            int[] own = rowsOfShard[shard];
+            parts[shard] = own == null ? null : rows.select(own, own.length);
         }
         return parts;
+    }
+
+    /** Each row's shard. */
+    public int[] shardsOf(WeightedBatch rows, int shardCount) {
+        var shards = new int[rows.size()];
+        var key = new ByteWriter();
+        for (int row = 0; row < shards.length && shardCount > 1; row++) {
+            order.writeLeading(partitionWidth, rows, row, key);
+            shards[row] = Partitioner.shardOf(key.array(), key.size(), shardCount);
+        }
+        return shards;
     }
 }

@@ -15,15 +15,15 @@ public final class Keys {
     private final int[] keyOfRow;
     private final int[] firstRows;
 
-    private Keys(RowOrder order, Vector[] columns, int[] firstRows, int size, int[] keyOfRow) {
+    private EncodedKeys encoded;
+    private long[] hashes;
+    private int hashedWidth;
+
+    private Keys(RowOrder order, WeightedBatch values, int[] firstRows, int[] keyOfRow) {
         this.order = order;
+        this.values = values;
         this.keyOfRow = keyOfRow;
         this.firstRows = firstRows;
-        var selected = new Vector[columns.length];
-        for (int column = 0; column < columns.length; column++) {
-            selected[column] = columns[column] == null ? null : columns[column].select(firstRows, size);
-        }
-        values = new WeightedBatch(selected, null, size);
     }
 
     /** From key columns in any order, for traces whose order starts with as many ascending keys that have NULL last. */
@@ -35,19 +35,13 @@ public final class Keys {
     public static Keys of(RowOrder order, int width, WeightedBatch rows) {
         RowOrder own = order.ofKeys(width);
         Vector[] columns = columnsOf(order, width, rows);
-        var sorter = new RowSorter(new WeightedBatch(columns, null, rows.size()), own);
-        int[] sorted = sorter.order();
-        var keyOfRow = new int[rows.size()];
-        var firstRows = new int[rows.size() + 1];
-        int count = 0;
-        for (int place = 0; place < keyOfRow.length; place++) {
-            if (!sorter.repeats(place)) {
-                firstRows[count++] = sorted[place];
-            }
-            keyOfRow[sorted[place]] = count - 1;
+        Ranks ranks = RowSorter.rank(new WeightedBatch(columns, null, rows.size()), own);
+        var firstRows = new int[ranks.count() + 1];
+        for (int row = rows.size() - 1; row >= 0; row--) {
+            firstRows[ranks.ofRow()[row]] = row;
         }
-        firstRows[count] = rows.size();
-        return new Keys(own, columns, firstRows, count, keyOfRow);
+        firstRows[ranks.count()] = rows.size();
+        return new Keys(own, pick(columns, firstRows, ranks.count()), firstRows, ranks.ofRow());
     }
 
     /** The same for rows that are already in that order. */
@@ -58,7 +52,17 @@ public final class Keys {
             key += row == starts[key + 1] ? 1 : 0;
             keyOfRow[row] = key;
         }
-        return new Keys(order.ofKeys(width), columnsOf(order, width, rows), starts, starts.length - 1, keyOfRow);
+        Vector[] columns = columnsOf(order, width, rows);
+        int count = starts.length - 1;
+        return new Keys(order.ofKeys(width), count == rows.size() ? new WeightedBatch(columns, null, count) : pick(columns, starts, count), starts, keyOfRow);
+    }
+
+    private static WeightedBatch pick(Vector[] columns, int[] rows, int count) {
+        var picked = new Vector[columns.length];
+        for (int column = 0; column < columns.length; column++) {
+            picked[column] = columns[column] == null ? null : columns[column].select(rows, count);
+        }
+        return new WeightedBatch(picked, null, count);
     }
 
     private static Vector[] columnsOf(RowOrder order, int width, WeightedBatch rows) {
@@ -99,23 +103,36 @@ public final class Keys {
 
     /** The first {@code count} of these keys, which ascend. They are numbered anew. */
     public Keys select(int[] keys, int count) {
-        return count == size() ? this : new Keys(this, keys, count);
-    }
-
-    private Keys(Keys all, int[] keys, int count) {
-        order = all.order;
-        values = new Keys(order, all.columns(), keys, count, null).values;
-        firstRows = new int[count + 1];
-        var renumbered = new int[all.size() + 1];
+        if (count == size()) {
+            return this;
+        }
+        var first = new int[count + 1];
+        var renumbered = new int[size() + 1];
         for (int key = 0; key < count; key++) {
             renumbered[keys[key] + 1] = key + 1;
-            firstRows[key] = all.firstRows[keys[key]];
+            first[key] = firstRows[keys[key]];
         }
-        keyOfRow = new int[all.keyOfRow.length];
-        firstRows[count] = keyOfRow.length;
-        for (int row = 0; row < keyOfRow.length; row++) {
-            keyOfRow[row] = renumbered[all.keyOfRow[row] + 1] - 1;
+        var ofRow = new int[keyOfRow.length];
+        first[count] = ofRow.length;
+        for (int row = 0; row < ofRow.length; row++) {
+            ofRow[row] = renumbered[keyOfRow[row] + 1] - 1;
         }
+        return new Keys(order, pick(columns(), keys, count), first, ofRow);
+    }
+
+    /** As the positions of their rows start. */
+    public EncodedKeys encoded() {
+        encoded = encoded == null ? EncodedKeys.of(order, values) : encoded;
+        return encoded;
+    }
+
+    /** The {@linkplain KeyHashes hash} of each key's first so many parts. */
+    public long[] hashes(int parts) {
+        if (hashes == null || hashedWidth != parts) {
+            hashes = KeyHashes.of(order, parts, values);
+            hashedWidth = parts;
+        }
+        return hashes;
     }
 
     /** Those in which no part is NULL, as a join needs them. */

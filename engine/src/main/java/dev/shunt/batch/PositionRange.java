@@ -1,5 +1,6 @@
 package dev.shunt.batch;
 
+import java.util.Optional;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Columns;
 import java.util.ArrayList;
@@ -38,6 +39,24 @@ public record PositionRange(byte[] prefix, byte[] start, byte[] end) {
     /** The part of this range before one of its keys or positions. */
     public PositionRange before(byte[] bound) {
         return new PositionRange(prefix, start, bound);
+    }
+
+    /** The least bound that is above all of its positions, if there is one. */
+    public Optional<byte[]> upperBound() {
+        int length = prefix.length;
+        while (length > 0 && prefix[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        if (length == 0) {
+            return end.length == 0 ? Optional.empty() : Optional.of(end);
+        }
+        byte[] next = Arrays.copyOf(prefix, length);
+        next[length - 1]++;
+        return Optional.of(end.length > 0 && Arrays.compareUnsigned(end, next) < 0 ? end : next);
+    }
+
+    public boolean isAll() {
+        return start.length == 0 && end.length == 0;
     }
 
     public boolean contains(byte[] position) {

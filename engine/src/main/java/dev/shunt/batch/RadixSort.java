@@ -1,13 +1,23 @@
 package dev.shunt.batch;
 
-/** Sorts ranges of unsigned keys, and moves an index along with each. It passes over the bits in which no keys differ. */
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/**
+ * Sorts ranges of keys, and moves an index along with each. It is stable, and passes over the bits in which no keys differ. Keys that
+ * come as a few sorted stretches are merged instead, and keys that mostly repeat are counted in a hash table.
+ */
 final class RadixSort {
-    private static final int FEW = 40;
+    private static final int FEW = 32;
+    private static final int MOST_STRETCHES = 16;
+
+    /** How often the keys must repeat on average for hashing to pay. */
+    private static final int LEAST_REPEATS = 8;
 
     private final long[] keys;
     private final int[] indexes;
-    private long[] spareKeys = {};
-    private int[] spareIndexes = {};
+    private long[] spareKeys;
+    private int[] spareIndexes;
 
     RadixSort(long[] keys, int[] indexes) {
         this.keys = keys;
@@ -15,44 +25,147 @@ final class RadixSort {
     }
 
     void sort(int from, int until) {
-        if (until - from <= FEW) {
+        int size = until - from;
+        if (size <= FEW) {
             insertionSort(from, until);
             return;
         }
-        long differing = 0;
-        boolean sorted = true;
-        for (int place = from + 1; place < until; place++) {
-            differing |= keys[place] ^ keys[from];
-            sorted &= Long.compareUnsigned(keys[place - 1], keys[place]) <= 0;
+        var bounds = new int[MOST_STRETCHES + 2];
+        int stretches = findStretches(from, until, bounds);
+        if (stretches == 1) {
+            return;
         }
-        int digitBits = until - from < 4096 ? 8 : 11;
-        while (!sorted && differing != 0) {
-            int shift = Long.numberOfTrailingZeros(differing);
-            sortByDigit(from, until, shift, (1 << digitBits) - 1);
-            differing &= ~(((1L << digitBits) - 1) << shift);
-        }
-    }
-
-    private void sortByDigit(int from, int until, int shift, int mask) {
-        int size = until - from;
-        if (spareKeys.length < size) {
+        if (spareKeys == null || spareKeys.length < size) {
             spareKeys = new long[size];
             spareIndexes = new int[size];
         }
-        var starts = new int[mask + 2];
-        for (int place = from; place < until; place++) {
-            starts[1 + ((int) (keys[place] >>> shift) & mask)]++;
+        long differing = 0;
+        for (int place = from + 1; place < until; place++) {
+            differing |= keys[place] ^ keys[from];
         }
-        for (int digit = 1; digit <= mask; digit++) {
-            starts[digit] += starts[digit - 1];
+        int passes = Math.ceilDiv(Long.bitCount(differing), size < 256 ? 7 : size < 2048 ? 9 : 12);
+        if (stretches <= MOST_STRETCHES && passes > 1) {
+            mergeStretches(bounds, stretches);
+        } else if (passes <= 2 || !trySortByHashing(from, until)) {
+            sortByDigits(from, until, differing, Math.max(6, Math.ceilDiv(Long.bitCount(differing), passes)));
+        }
+    }
+
+    /** Gives up once there are too many. */
+    private int findStretches(int from, int until, int[] bounds) {
+        int count = 1;
+        bounds[0] = from;
+        for (int place = from + 1; place < until; place++) {
+            if (keys[place] < keys[place - 1]) {
+                bounds[count++] = place;
+                if (count > MOST_STRETCHES) {
+                    break;
+                }
+            }
+        }
+        bounds[count] = until;
+        return count;
+    }
+
+    /** The shortest neighbours go first, so that one long stretch among short ones is moved once. */
+    private void mergeStretches(int[] bounds, int stretches) {
+        for (int count = stretches; count > 1; count--) {
+            int best = 0;
+            for (int first = 1; first + 1 < count; first++) {
+                best = bounds[first + 2] - bounds[first] < bounds[best + 2] - bounds[best] ? first : best;
+            }
+            merge(bounds[best], bounds[best + 1], bounds[best + 2]);
+            System.arraycopy(bounds, best + 2, bounds, best + 1, count - best - 1);
+        }
+    }
+
+    private void merge(int from, int middle, int until) {
+        System.arraycopy(keys, middle, spareKeys, 0, until - middle);
+        System.arraycopy(indexes, middle, spareIndexes, 0, until - middle);
+        int left = middle - 1;
+        int right = until - middle - 1;
+        while (left >= from && right >= 0) {
+            long leftKey = keys[left];
+            long rightKey = spareKeys[right];
+            int takesLeft = leftKey > rightKey ? 1 : 0;
+            keys[left + right + 1] = Math.max(leftKey, rightKey);
+            indexes[left + right + 1] = spareIndexes[right] ^ ((spareIndexes[right] ^ indexes[left]) & -takesLeft);
+            left -= takesLeft;
+            right -= 1 - takesLeft;
+        }
+        System.arraycopy(spareKeys, 0, keys, from, right + 1);
+        System.arraycopy(spareIndexes, 0, indexes, from, right + 1);
+    }
+
+    private boolean trySortByHashing(int from, int until) {
+        int most = (until - from) / LEAST_REPEATS;
+        var table = new int[4 * Integer.highestOneBit(most)];
+        int count = 0;
+        for (int place = from; place < until; place++) {
+            int slot = (int) HashCommon.mix(keys[place]) & (table.length - 1);
+            while (table[slot] != 0 && spareKeys[table[slot] - 1] != keys[place]) {
+                slot = (slot + 1) & (table.length - 1);
+            }
+            if (table[slot] == 0) {
+                if (count == most) {
+                    return false;
+                }
+                spareKeys[count++] = keys[place];
+                table[slot] = count;
+            }
+            spareIndexes[place - from] = table[slot] - 1;
+        }
+        sortByGroups(from, until, count);
+        return true;
+    }
+
+    /** The spare arrays have the distinct keys, and for each place which of them it holds. */
+    private void sortByGroups(int from, int until, int count) {
+        var starts = new int[count];
+        for (int place = 0; place < until - from; place++) {
+            starts[spareIndexes[place]]++;
+        }
+        int[] groups = RowSorter.identity(count);
+        new RadixSort(spareKeys, groups).sort(0, count);
+        for (int rank = 0, start = from; rank < count; rank++) {
+            int end = start + starts[groups[rank]];
+            Arrays.fill(keys, start, end, spareKeys[rank]);
+            starts[groups[rank]] = start;
+            start = end;
+        }
+        int[] before = Arrays.copyOfRange(indexes, from, until);
+        for (int place = 0; place < before.length; place++) {
+            indexes[starts[spareIndexes[place]]++] = before[place];
+        }
+    }
+
+    private void sortByDigits(int from, int until, long differing, int digitBits) {
+        var starts = new int[1 << digitBits];
+        for (long left = differing; left != 0; ) {
+            int shift = Long.numberOfTrailingZeros(left);
+            sortByDigit(from, until, shift, starts);
+            left &= ~((starts.length - 1L) << shift);
+        }
+    }
+
+    private void sortByDigit(int from, int until, int shift, int[] starts) {
+        int mask = starts.length - 1;
+        Arrays.fill(starts, 0);
+        for (int place = from; place < until; place++) {
+            starts[(int) ((keys[place] ^ Long.MIN_VALUE) >>> shift) & mask]++;
+        }
+        for (int digit = 0, start = 0; digit <= mask; digit++) {
+            int count = starts[digit];
+            starts[digit] = start;
+            start += count;
         }
         for (int place = from; place < until; place++) {
-            int target = starts[(int) (keys[place] >>> shift) & mask]++;
+            int target = starts[(int) ((keys[place] ^ Long.MIN_VALUE) >>> shift) & mask]++;
             spareKeys[target] = keys[place];
             spareIndexes[target] = indexes[place];
         }
-        System.arraycopy(spareKeys, 0, keys, from, size);
-        System.arraycopy(spareIndexes, 0, indexes, from, size);
+        System.arraycopy(spareKeys, 0, keys, from, until - from);
+        System.arraycopy(spareIndexes, 0, indexes, from, until - from);
     }
 
     private void insertionSort(int from, int until) {
@@ -60,7 +173,7 @@ final class RadixSort {
             long key = keys[next];
             int index = indexes[next];
             int place = next;
-            for (; place > from && Long.compareUnsigned(keys[place - 1], key) > 0; place--) {
+            for (; place > from && keys[place - 1] > key; place--) {
                 keys[place] = keys[place - 1];
                 indexes[place] = indexes[place - 1];
             }

@@ -114,11 +114,18 @@ public record RowOrder(List<Part> parts) {
 
     /** For rows in this order: each row at which the first {@code width} parts change, from 0 on, and then the number of rows. */
     public int[] keyStarts(int width, WeightedBatch rows) {
+        var changes = new boolean[rows.size()];
+        for (int part = 0; part < width && changes.length > 1; part++) {
+            Part each = parts.get(part);
+            if (each.column() >= 0) {
+                ValueOrder.flagChanges(each, rows.columns()[each.column()], changes);
+            }
+        }
         var starts = new int[rows.size() + 1];
-        int count = 0;
-        for (int row = 0; row < rows.size(); row++) {
+        int count = Math.min(1, rows.size());
+        for (int row = 1; row < changes.length; row++) {
             starts[count] = row;
-            count += row == 0 || compare(width, rows, row - 1, rows, row) != 0 ? 1 : 0;
+            count += changes[row] ? 1 : 0;
         }
         starts[count] = rows.size();
         return Arrays.copyOf(starts, count + 1);
@@ -126,11 +133,23 @@ public record RowOrder(List<Part> parts) {
 
     /** Compares the first {@code width} parts of two rows, as when a key may go on from one batch into the next. */
     public int compare(int width, WeightedBatch left, int leftRow, WeightedBatch right, int rightRow) {
-        var one = new ByteWriter();
-        var other = new ByteWriter();
-        writeLeading(width, left, leftRow, one);
-        writeLeading(width, right, rightRow, other);
-        return Arrays.compareUnsigned(one.array(), 0, one.size(), other.array(), 0, other.size());
+        return compare(0, width, left, leftRow, right, rightRow);
+    }
+
+    int compare(int firstPart, int width, WeightedBatch left, int leftRow, WeightedBatch right, int rightRow) {
+        int result = 0;
+        for (int part = firstPart; part < width && result == 0; part++) {
+            Part each = parts.get(part);
+            if (!(each instanceof Width)) {
+                result = ValueOrder.compare(each, left.columns()[each.column()], leftRow, right.columns()[each.column()], rightRow);
+            }
+        }
+        return result;
+    }
+
+    /** Sorts rows by their first {@code width} parts. The ranks have no gaps. */
+    public Ranks rank(int width, WeightedBatch rows) {
+        return RowSorter.rank(rows, width == parts.size() ? this : new RowOrder(List.copyOf(parts.subList(0, width))));
     }
 
     /** Those that a position is made of. */
@@ -146,18 +165,25 @@ public record RowOrder(List<Part> parts) {
         return columns;
     }
 
-    /** Compares a row's position with a bound, and gives 0 if it starts with it. It encodes only as much as that takes. */
     public int compare(Columns rows, int row, byte[] bound, ByteWriter scratch) {
+        return compare(rows, row, EncodedKeys.of(bound), 0, scratch);
+    }
+
+    /** Compares a row's position with a key, and gives 0 if it starts with it. It encodes only as much as that takes. */
+    public int compare(Columns rows, int row, EncodedKeys keys, int key, ByteWriter scratch) {
         scratch.reset();
-        for (int part = 0, start = 0; start < bound.length; part++, start = scratch.size()) {
+        byte[] bound = keys.bytes();
+        int offset = keys.starts()[key];
+        int length = keys.length(key);
+        for (int part = 0, start = 0; start < length; part++, start = scratch.size()) {
             if (part == parts.size()) {
                 return -1;
             }
             parts.get(part).write(rows, row, scratch);
             byte[] bytes = scratch.array();
-            for (int at = start, end = Math.min(scratch.size(), bound.length); at < end; at++) {
-                if (bytes[at] != bound[at]) {
-                    return Byte.compareUnsigned(bytes[at], bound[at]);
+            for (int at = start, end = Math.min(scratch.size(), length); at < end; at++) {
+                if (bytes[at] != bound[offset + at]) {
+                    return Byte.compareUnsigned(bytes[at], bound[offset + at]);
                 }
             }
         }

@@ -1,79 +1,135 @@
 package dev.shunt.batch;
 
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Sorts rows by their positions without encoding most of them. The leading key columns are packed into one long for each
- * row, and sorted by radix. Rows that tie there are sorted by the next part in the same way, and so on.
+ * row, and sorted by radix. Rows that tie there are sorted by the next parts in the same way, and so on. A part that cannot be
+ * packed is encoded, and sorted eight bytes at a time.
  */
 final class RowSorter {
-    private static final int MOST_PACKED_BITS = 62;
+    private static final int MOST_PACKED_BITS = 63;
 
-    /** Rows that agree in more words than this are compared instead, or very wide ones would recurse too deep. */
-    private static final int MOST_WORDS = 100;
+    /** So few rows are compared with each other. */
+    private static final int FEW = 6;
+
+    /** Rows that still tie after so many refinements are compared too, or very wide ones would recurse too deep. */
+    private static final int MOST_DEPTH = 100;
 
     private final WeightedBatch rows;
+    private final RowOrder by;
     private final List<RowOrder.Part> parts;
-    private final long[] keys;
     private final int[] order;
-    private final boolean[] repeats;
-    private final RadixSort radix;
-    private final ByteWriter scratch = new ByteWriter();
-    private final ByteWriter other = new ByteWriter();
-
-    RowSorter(WeightedBatch rows, RowOrder by) {
-        this.rows = rows;
-        parts = by.parts().stream().filter(part -> canDiffer(part, by)).toList();
-        keys = new long[rows.size()];
-        order = IntStream.range(0, rows.size()).toArray();
-        repeats = new boolean[rows.size()];
-        radix = new RadixSort(keys, order);
-        int packed = packLeadingParts();
-        radix.sort(0, order.length);
-        refineTies(0, order.length, packed, 0, 0);
-    }
-
-    /** The rows' indexes, in the order of their positions. */
-    int[] order() {
-        return order;
-    }
 
     /** Whether the row at a place in the order has the position of the one before it. */
-    boolean repeats(int place) {
-        return repeats[place];
+    private final boolean[] repeats;
+
+    private long[] keys;
+    private RadixSort radix;
+
+    private RowSorter(WeightedBatch rows, RowOrder by) {
+        this.rows = rows;
+        this.by = by;
+        parts = by.parts();
+        order = identity(rows.size());
+        repeats = new boolean[rows.size()];
+        if (rows.size() > FEW) {
+            keys = new long[rows.size()];
+            radix = new RadixSort(keys, order);
+        }
     }
 
-    /** Longs that are equal as keys are also written alike. */
-    private boolean canDiffer(RowOrder.Part part, RowOrder by) {
-        return switch (part) {
-            case RowOrder.Width _ -> false;
-            case RowOrder.Key _ -> true;
-            case RowOrder.Exact(int column) ->
-                !(rows.columns()[column] instanceof Vector.Longs)
-                        || by.parts().stream()
-                                .takeWhile(RowOrder.Key.class::isInstance)
-                                .noneMatch(earlier -> ((RowOrder.Key) earlier).column() == column);
-        };
+    /** The ranks have no gaps. */
+    static Ranks rank(WeightedBatch rows, RowOrder by) {
+        var sorter = new RowSorter(rows, by);
+        sorter.sort(0, rows.size(), 0, 0);
+        return sorter.ranks();
     }
 
-    /** Returns how many parts the keys now stand for. */
-    private int packLeadingParts() {
+    static int[] identity(int count) {
+        var numbers = new int[count];
+        for (int index = 0; index < count; index++) {
+            numbers[index] = index;
+        }
+        return numbers;
+    }
+
+    private Ranks ranks() {
+        var ranks = new int[order.length];
+        int count = 0;
+        for (int place = 0; place < order.length; place++) {
+            count += repeats[place] ? 0 : 1;
+            ranks[order[place]] = count - 1;
+        }
+        return new Ranks(ranks, count);
+    }
+
+    /** Sorts some places, whose rows agree in the parts before {@code firstPart}. */
+    private void sort(int from, int until, int firstPart, int depth) {
+        if (until - from <= FEW || depth > MOST_DEPTH) {
+            sortByComparing(from, until, firstPart);
+            return;
+        }
+        int part = firstPart;
+        while (part < parts.size() && isConstant(from, until, parts.get(part))) {
+            part++;
+        }
+        int packed = packParts(from, until, part);
+        if (packed == part && part < parts.size()) {
+            sortByBytes(from, until, part, depth);
+        } else {
+            radix.sort(from, until);
+            sortTies(from, until, packed, depth);
+        }
+    }
+
+    private void sortTies(int from, int until, int part, int depth) {
+        if (part == parts.size()) {
+            for (int place = from + 1; place < until; place++) {
+                repeats[place] = keys[place] == keys[place - 1];
+            }
+            return;
+        }
+        for (int start = from, end = from + 1; start < until; start = end++) {
+            while (end < until && keys[end] == keys[start]) {
+                end++;
+            }
+            if (end - start > 1) {
+                sort(start, end, part, depth + 1);
+            }
+        }
+    }
+
+    private boolean isConstant(int from, int until, RowOrder.Part part) {
+        if (part.column() < 0) {
+            return true;
+        }
+        Vector values = rows.columns()[part.column()];
+        for (int place = until - 1; place > from; place--) {
+            if (!ValueOrder.equal(part, values, order[from], order[place])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the first part that the keys do not stand for. */
+    private int packParts(int from, int until, int firstPart) {
+        Arrays.fill(keys, from, until, 0);
         int free = MOST_PACKED_BITS;
-        for (int part = 0; part < parts.size(); part++) {
-            int bits = !(parts.get(part) instanceof RowOrder.Key key)
-                    ? -1
-                    : switch (rows.columns()[key.column()]) {
-                        case Vector.Longs longs -> packLongs(longs, key, free);
-                        case Vector.Decimals decimals -> packLongs(decimals.values(), key, free);
-                        case Vector.Coded coded -> packRanks(coded, key, free);
-                    };
+        for (int part = firstPart; part < parts.size(); part++) {
+            if (!(parts.get(part) instanceof RowOrder.Key key)) {
+                return part;
+            }
+            Vector column = rows.columns()[key.column()];
+            int bits = column instanceof Vector.Coded coded
+                    ? (until - from == order.length ? packRanks(coded, key, free) : -1)
+                    : packLongs(Vectors.longsOf(column), key, from, until, free);
             if (bits < 0) {
                 return part;
             }
@@ -83,14 +139,19 @@ final class RowSorter {
     }
 
     /** Appends a column to the keys, and returns the bits that it took, or -1 if it would take more than are free. */
-    private int packLongs(Vector.Longs column, RowOrder.Key key, int free) {
+    private int packLongs(Vector.Longs column, RowOrder.Key key, int from, int until, int free) {
         long[] values = column.values();
+        long inverted = key.descending() ? -1 : 0;
+        boolean canStandAlone = free == MOST_PACKED_BITS && column.nulls() == null;
+        if (canStandAlone && parts.size() == 1) {
+            return copyLongs(values, inverted, from, until);
+        }
         long least = Long.MAX_VALUE;
         long greatest = Long.MIN_VALUE;
-        for (int row = 0; row < keys.length; row++) {
-            if (!column.isNull(row)) {
-                least = Math.min(least, values[row]);
-                greatest = Math.max(greatest, values[row]);
+        for (int place = from; place < until; place++) {
+            if (!column.isNull(order[place])) {
+                least = Math.min(least, values[order[place]] ^ inverted);
+                greatest = Math.max(greatest, values[order[place]] ^ inverted);
             }
         }
         if (greatest < least) {
@@ -100,113 +161,103 @@ final class RowSorter {
         long lastCode = greatest - least + nullCodes;
         int bits = Long.SIZE - Long.numberOfLeadingZeros(lastCode | (greatest - least));
         if (bits > free) {
-            return -1;
+            return canStandAlone ? copyLongs(values, inverted, from, until) : -1;
         }
-        long first = key.nullsFirst() ? nullCodes : 0;
-        for (int row = 0; row < keys.length; row++) {
-            long code = first + (key.descending() ? greatest - values[row] : values[row] - least);
-            keys[row] = keys[row] << bits | (!column.isNull(row) ? code : key.nullsFirst() ? 0 : lastCode);
+        long shift = (key.nullsFirst() ? nullCodes : 0) - least;
+        long nullCode = key.nullsFirst() ? 0 : lastCode;
+        for (int place = from; place < until; place++) {
+            int row = order[place];
+            keys[place] = keys[place] << bits | (column.isNull(row) ? nullCode : (values[row] ^ inverted) + shift);
         }
         return bits;
     }
 
+    private int copyLongs(long[] values, long inverted, int from, int until) {
+        for (int place = from; place < until; place++) {
+            keys[place] = values[order[place]] ^ inverted;
+        }
+        return MOST_PACKED_BITS;
+    }
+
+    /** Likewise for all rows of a column whose values repeat. Only its distinct values are encoded. */
     private int packRanks(Vector.Coded column, RowOrder.Key key, int free) {
-        Vector.Coded distinct = Vectors.distinct(column, keys.length);
-        var encoded = new byte[distinct.dictionary().length][];
-        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, encoded.length - 1));
+        if (free == 0 || !Vectors.repeats(column, order.length)) {
+            return -1;
+        }
+        Vector.Coded distinct = Vectors.distinct(column, order.length);
+        int count = distinct.dictionary().length;
+        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(count - 1);
         if (bits > free) {
             return -1;
         }
-        for (int code = 0; code < encoded.length; code++) {
-            scratch.reset();
-            KeyCodec.write(scratch, distinct.dictionary()[code], key.descending(), key.nullsFirst());
-            encoded[code] = scratch.toByteArray();
+        var values = new RowSorter(
+                new WeightedBatch(new Vector[] {new Vector.Coded(distinct.dictionary(), Vectors.ascending(count))}, null, count),
+                new RowOrder(List.of(new RowOrder.Key(0, key.descending(), key.nullsFirst()))));
+        if (count <= FEW) {
+            values.sortByComparing(0, count, 0);
+        } else {
+            values.sortByBytes(0, count, 0, 0);
         }
-        int[] sorted = IntStream.range(0, encoded.length).toArray();
-        IntArrays.mergeSort(sorted, (first, second) -> Arrays.compareUnsigned(encoded[first], encoded[second]));
-        var ranks = new int[encoded.length];
-        for (int place = 1; place < sorted.length; place++) {
-            boolean equal = Arrays.equals(encoded[sorted[place - 1]], encoded[sorted[place]]);
-            ranks[sorted[place]] = equal ? ranks[sorted[place - 1]] : place;
-        }
-        for (int row = 0; row < keys.length; row++) {
-            keys[row] = keys[row] << bits | ranks[distinct.codes()[row]];
+        int[] ranks = values.ranks().ofRow();
+        for (int place = 0; place < order.length; place++) {
+            keys[place] = keys[place] << bits | ranks[distinct.codes()[order[place]]];
         }
         return bits;
     }
 
     /**
-     * Sorts each run of equal keys by the parts from {@code part} on, of which the first {@code offset} bytes agree.
-     *
-     * @param words how many times the rows have been refined so far
+     * Sorts by a part's first eight bytes after those that all these rows share. No encoding is a prefix of another, so padding with
+     * zeros orders them right.
      */
-    private void refineTies(int from, int until, int part, int offset, int words) {
-        for (int start = from, end = from + 1; start < until; start = end++) {
-            while (end < until && keys[end] == keys[start]) {
-                end++;
-            }
-            if (end - start > 1 && words < MOST_WORDS) {
-                refine(start, end, part, offset, words + 1);
-            } else if (end - start > 1) {
-                sortByComparing(start, end, part);
-            }
-        }
-    }
-
-    /** Sorts by the next eight bytes of a part. No encoding is a prefix of another, so padding with zeros orders them right. */
-    private void refine(int from, int until, int firstPart, int offset, int words) {
-        int part = firstPart;
-        while (offset == 0 && part < parts.size() && isSameLong(from, until, parts.get(part))) {
-            part++;
-        }
-        if (part == parts.size()) {
-            Arrays.fill(repeats, from + 1, until, true);
-            return;
-        }
-        boolean whole = true;
-        for (int place = from; place < until; place++) {
-            scratch.reset();
-            parts.get(part).write(rows, order[place], scratch);
-            keys[place] =
-                    offset >= scratch.size() ? 0 : Positions.leadingBytes(scratch.array(), offset, scratch.size());
-            whole &= scratch.size() <= offset + Long.BYTES;
-        }
+    private void sortByBytes(int from, int until, int part, int depth) {
+        boolean whole = takeLeadingBytes(from, until, parts.get(part));
         radix.sort(from, until);
-        refineTies(from, until, whole ? part + 1 : part, whole ? 0 : offset + Long.BYTES, words);
+        sortTies(from, until, whole ? part + 1 : part, depth);
     }
 
-    private boolean isSameLong(int from, int until, RowOrder.Part part) {
-        if (!(part instanceof RowOrder.Exact(int column)
-                && rows.columns()[column] instanceof Vector.Longs longs
-                && longs.nulls() == null)) {
-            return false;
+    /** Returns whether the keys now hold all the rest of the part. Values may be huge, so only two are encoded at a time. */
+    private boolean takeLeadingBytes(int from, int until, RowOrder.Part part) {
+        var first = new ByteWriter();
+        var each = new ByteWriter();
+        part.write(rows, order[from], first);
+        var offsets = new int[until - from];
+        int shared = first.size();
+        int longest = 0;
+        for (int place = until - 1; place >= from; place--) {
+            each.reset();
+            part.write(rows, order[place], each);
+            int differs = Arrays.mismatch(first.array(), 0, shared, each.array(), 0, Math.min(shared, each.size()));
+            shared = differs < 0 ? shared : differs;
+            offsets[place - from] = shared;
+            keys[place] = Positions.leadingBytes(each.array(), shared, each.size());
+            longest = Math.max(longest, each.size());
         }
-        for (int place = from + 1; place < until; place++) {
-            if (longs.values()[order[place]] != longs.values()[order[from]]) {
-                return false;
-            }
+        // A row that was taken while more seemed shared has the first row's bytes in between.
+        long ofFirst = Positions.leadingBytes(first.array(), shared, first.size());
+        for (int place = from; place < until; place++) {
+            int late = Byte.SIZE * Math.min(Long.BYTES, offsets[place - from] - shared);
+            long word = late == Long.SIZE ? ofFirst : (ofFirst & ~(-1L >>> late)) | keys[place] >>> late;
+            keys[place] = word ^ Long.MIN_VALUE;
         }
-        return true;
+        return longest <= shared + Long.BYTES;
     }
 
     private void sortByComparing(int from, int until, int part) {
-        int[] ties = Arrays.copyOfRange(order, from, until);
-        IntArrays.mergeSort(ties, (first, second) -> compare(first, second, part));
-        System.arraycopy(ties, 0, order, from, ties.length);
-        for (int place = from + 1; place < until; place++) {
-            repeats[place] = compare(order[place - 1], order[place], part) == 0;
+        if (until - from > FEW) {
+            int[] ties = Arrays.copyOfRange(order, from, until);
+            IntArrays.mergeSort(ties, (first, second) -> by.compare(part, parts.size(), rows, first, rows, second));
+            System.arraycopy(ties, 0, order, from, ties.length);
         }
-    }
-
-    private int compare(int first, int second, int firstPart) {
-        int result = 0;
-        for (int part = firstPart; part < parts.size() && result == 0; part++) {
-            scratch.reset();
-            other.reset();
-            parts.get(part).write(rows, first, scratch);
-            parts.get(part).write(rows, second, other);
-            result = Arrays.compareUnsigned(scratch.array(), 0, scratch.size(), other.array(), 0, other.size());
+        for (int next = from + 1; next < until; next++) {
+            int row = order[next];
+            int place = next;
+            int result = 1;
+            for (; place > from && (result = by.compare(part, parts.size(), rows, order[place - 1], rows, row)) > 0; place--) {
+                order[place] = order[place - 1];
+                repeats[place] = repeats[place - 1];
+            }
+            order[place] = row;
+            repeats[place] = result == 0;
         }
-        return result;
     }
 }

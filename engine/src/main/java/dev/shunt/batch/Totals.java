@@ -18,7 +18,7 @@ public final class Totals {
 
     /** Each amount times its weight, with zero for NULL. */
     public static Vector weighted(Vector amounts, long[] weights, int size) {
-        Vector.Longs longs = amounts instanceof Vector.Longs own ? own : toLongs(amounts, size);
+        Vector.Longs longs = toLongs(amounts, size);
         if (longs != null) {
             var products = new long[size];
             boolean exact = true;
@@ -38,7 +38,8 @@ public final class Totals {
 
     /** Null if no one scale holds them all. */
     private static Vector.Longs toLongs(Vector amounts, int size) {
-        var builder = VectorBuilder.ofAmounts(size);
+        if (!(amounts instanceof Vector.Coded)) { return Vectors.longsOf(amounts); }
+var builder = VectorBuilder.ofAmounts(size);
         builder.add(amounts, 0, size);
         Vector built = builder.build();
         if (built instanceof Vector.Longs longs) {
@@ -47,25 +48,27 @@ public final class Totals {
         return Vectors.isAllNull(built, size) ? new Vector.Longs(LongForm.INTEGER, new long[size], null) : null;
     }
 
-    /** Adds the amount of row {@code order[i]} to total number {@code targets[i]}. */
-    static Vector sum(Vector amounts, int[] order, int[] targets, int count) {
-        if (amounts instanceof Vector.Longs longs) {
-            var sums = new long[count];
+    /** The sum of the first {@code size} amounts for each rank. */
+    static Vector sum(Vector amounts, int size, Ranks ranks) {
+int[] targets = ranks.ofRow();
+int count = ranks.count();
+        Vector.Longs longs = toLongs(amounts, size);
+if (longs != null) { var sums = new long[count];
             long overflows = 0;
-            for (int place = 0; place < order.length; place++) {
-                long before = sums[targets[place]];
-                long amount = longs.values()[order[place]];
+            for (int row = 0; row < size; row++) {
+                long before = sums[targets[row]];
+                long amount = longs.values()[row];
                 long after = before + amount;
                 overflows |= (before ^ after) & (amount ^ after);
-                sums[targets[place]] = after;
+                sums[targets[row]] = after;
             }
             if (overflows >= 0) {
                 return new Vector.Longs(longs.form(), sums, null);
             }
         }
         var sums = new Object[count];
-        for (int place = 0; place < order.length; place++) {
-            sums[targets[place]] = exact(sums[targets[place]]).add(exact(amounts.get(order[place])));
+        for (int row = 0; row < size; row++) {
+            sums[targets[row]] = exact(sums[targets[row]]).add(exact(amounts.get(row)));
         }
         return new Vector.Coded(sums, Vectors.ascending(count));
     }
@@ -80,7 +83,7 @@ public final class Totals {
             targets[row] = row;
             targets[size + row] = row;
         }
-        return sum(both.build(), Arrays.copyOf(Vectors.ascending(2 * size), 2 * size), targets, size);
+        return sum(both.build(), 2 * size, new Ranks(targets, size));
     }
 
     /** Sets the flag of each row whose amount is not zero. */

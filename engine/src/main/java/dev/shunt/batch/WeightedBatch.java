@@ -1,5 +1,7 @@
 package dev.shunt.batch;
 
+import dev.shunt.value.vector.SortedColumns;
+import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Batch;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  *
  * @param columns null where a reader did not ask for the column
  */
-public record WeightedBatch(Vector[] columns, long[] weights, int size) implements Columns {
+public record WeightedBatch(Vector[] columns, long[] weights, int size) implements SortedColumns {
     /** Where a {@link Batch}, on which expressions run, has the weights of its rows. */
     public static final int WEIGHT = -1;
 
@@ -36,10 +38,8 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
 
     /** The rows of a block, from one up to another. */
     public static WeightedBatch unpack(PackedColumns block, int from, int until) {
-        int[] rows = from == 0
-                ? Vectors.ascending(until)
-                : IntStream.range(from, until).toArray();
-        return unpack(block, rows, until - from, _ -> true);
+        int[] rows = from == 0 ? null : IntStream.range(from, until).toArray();
+return unpack(block, rows, until - from, _ -> true);
     }
 
     /** The wanted columns of the first {@code count} of these rows of a block. */
@@ -52,9 +52,14 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
 
     /** The form in which it is stored and sent. It must have all its columns, and the weights become one more. */
     public byte[] pack() {
-        var all = new ArrayList<>(Arrays.asList(columns));
-        all.add(weightColumn());
-        return PackedColumns.pack(all, size);
+        return PackedColumns.pack(Arrays.asList(withWeights(columns.length)), size);
+    }
+
+    /** The first so many columns, and then the weights. */
+    public Vector[] withWeights(int width) {
+        Vector[] all = Arrays.copyOf(columns, width + 1, Vector[].class);
+        all[width] = weightColumn();
+        return all;
     }
 
     /** For expressions. There must be at most {@link Vector#MOST_ROWS} rows. */
@@ -80,6 +85,7 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
     }
 
     public WeightedBatch slice(int from, int until) {
+ if (until - from == size) { return this; }
         return new WeightedBatch(
                 map(column -> Vectors.slice(column, from, until)),
                 Arrays.copyOfRange(weights, from, until),
@@ -123,11 +129,45 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
     }
 
     public boolean hasNegativeWeight() {
-        long signs = 0;
+        return negativeWeights() > 0;
+    }
+
+    public long negativeWeights() {
+        long count = 0;
         for (int row = 0; row < size; row++) {
-            signs |= weights[row];
+            count += weights[row] >>> (Long.SIZE - 1);
         }
-        return signs < 0;
+        return count;
+    }
+
+    @Override
+    public boolean hasLongs(int column, LongForm form) {
+        return columns[column] instanceof Vector.Longs longs && longs.form() == form && longs.nulls() == null;
+    }
+
+    @Override
+    public long getLong(int column, int row) {
+        return ((Vector.Longs) columns[column]).values()[row];
+    }
+
+    @Override
+    public int ceiling(int column, int from, int until, long value) {
+        long[] values = ((Vector.Longs) columns[column]).values();
+        if (from == until || values[from] >= value) {
+            return from;
+        }
+        int below = from;
+        for (int length = until - from; length > 1; length -= length >>> 1) {
+            int middle = below + (length >>> 1);
+            below = values[middle] < value ? middle : below;
+        }
+        return below + 1;
+    }
+
+    /** The weights follow the last column, as they do once it is packed. */
+    @Override
+    public void copy(int column, int[] rows, int from, int until, VectorBuilder into) {
+        into.add(column == columns.length ? weightColumn() : columns[column], rows, from, until);
     }
 
     @Override

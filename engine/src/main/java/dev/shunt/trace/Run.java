@@ -1,38 +1,78 @@
 package dev.shunt.trace;
 
 import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.EncodedKeys;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Consolidated rows in the order of their positions, in blocks. It never changes, and any threads may read it. */
-public interface Run {
-    /** @param checksum the CRC32C of its bytes */
-    record Block(byte[] lastPosition, int rows, int bytes, int checksum) {}
+/** Consolidated rows in the order of their positions, in blocks. They never change, and any threads may read them. */
+public abstract class Run {
+    private final AtomicLong wastedReads = new AtomicLong();
 
-    List<Block> blocks();
-
-    /**
-     * The bytes of a {@linkplain dev.shunt.batch.WeightedBatch#pack packed batch}.
-     *
-     * @throws dev.shunt.work.WorkFailure.DamagedFile if they are not as they were written
-     */
-    byte[] read(int block);
-
-    long rows();
-
-    /** What it takes in its file, or 0 if it is on the heap. */
-    default long bytes() {
-        return blocks().stream().mapToLong(Block::bytes).sum();
-    }
-
-    /** About how much of the heap it keeps alive. */
-    default long heapBytes() {
-        return bytes();
-    }
+    Run() {}
 
     /** @param batches consolidated rows, in order */
-    static Run onHeap(BatchShape shape, List<WeightedBatch> batches, WorkContext work) {
-        return RunWriter.inMemory(shape.order(), batches, work);
+    public static Run onHeap(BatchShape shape, List<WeightedBatch> batches, WorkContext work) {
+        var run = new HeapRun(shape, batches.isEmpty() ? WeightedBatch.EMPTY : shape.concatenate(batches), work.sizes());
+        work.countWritten(run.rows());
+        return run;
     }
+
+    public abstract long rows();
+
+    /** How many of its rows have a negative weight. */
+    public abstract long retractions();
+
+    /** What it takes in its file, or about what it takes on the heap. */
+    public abstract long bytes();
+
+    /** What its rows take of the heap. */
+    public long heapBytes() { return 0; }
+
+/** Writes it in the form that a {@link PackedRun} reads. */
+    public abstract RunSummary writeTo(RunWriter.Output output);
+
+    /** How many rows were read only to find that newer runs retract this one's. Merging it with those would have saved that. */
+    public long wastedReads() {
+        return wastedReads.get();
+    }
+
+    void countWastedReads(long rows) {
+        wastedReads.addAndGet(rows);
+    }
+
+    /** Its first position, of which a long one may be cut short. It must have rows. */
+abstract byte[] firstPosition();
+
+abstract int blockCount();
+
+    /** The rows of all blocks before this one, which may be one past the last. */
+    abstract long rowsBefore(int block);
+
+    /** It can be read until the buffer is cleared. */
+    abstract RunBlock block(int block, BlockBuffer buffer);
+
+    /** Starts to bring {@code blocks[from]} up to {@code blocks[until]} into the processor's cache. */
+    void prefetch(int[] blocks, int from, int until) {}
+
+    /** Notes that a block was read for keys that it does not have. */
+void countMiss(int block) {}
+
+/** False if it surely has no position from one bound up to another, which is null if there is none. */
+    boolean mayOverlap(EncodedKeys start, EncodedKeys end) {
+        return rows() > 0;
+    }
+
+    /** A block before which all positions are less than a bound, and after which none is. */
+    abstract int blockOf(RowOrder order, EncodedKeys bound);
+
+    /** Whether a key whose rows reach the end of a block may have more in the next. */
+    abstract boolean mayGoOn(int block, Keys keys, int key);
+
+    /** Drops keys that it surely lacks, and finds the block in which each other's rows would start. */
+    abstract void narrow(RowOrder order, Candidates candidates);
 }

@@ -22,7 +22,7 @@ public interface RunStore extends AutoCloseable {
 
         @Override
         public Run finish() {
-            return RunWriter.inMemory(shape.order(), batches, work);
+            return Run.onHeap(shape, batches, work);
         }
     };
 

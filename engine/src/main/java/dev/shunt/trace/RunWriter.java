@@ -1,78 +1,163 @@
 package dev.shunt.trace;
 
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.KeyHashes;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.work.WorkContext;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.vector.ColumnPacker;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
-/** Cuts consolidated rows, which come in order, into the blocks of one run. */
+/** Packs consolidated rows, which come in order, into the bytes of one {@link PackedRun}. */
 public final class RunWriter {
-    private final RowOrder order;
-    private final Consumer<byte[]> output;
-    private final WorkContext work;
-    private final List<Run.Block> blocks = new ArrayList<>();
+    /** A probe copies and checks a whole block, while a scan pays for each column of each block. See journal/run-format.md. */
+    private static final int BLOCK_BYTES = Integer.getInteger("bb", 3 << 10);
 
-    public RunWriter(RowOrder order, Consumer<byte[]> output, WorkContext work) {
-        this.order = order;
+    private static final int MOST_BLOCK_ROWS = Integer.getInteger("br", 128);
+    private static final int LEAST_BLOCK_ROWS = 16;
+
+    /** Rows that take more of the heap than this are never in one block, however few they are. */
+    private static final int MOST_BLOCK_HEAP_BYTES = 96 << 10;
+
+    private static final int BLOCKS_PER_FILTER = 512;
+
+    public interface Output {
+        void append(byte[] bytes, int offset, int length);
+    }
+
+    private final BatchShape shape;
+    private final Sizes sizes;
+    private final Output output;
+    private final ColumnPacker packer;
+    private final RunIndex.Builder index = new RunIndex.Builder();
+    private final ByteWriter packed = new ByteWriter(1024);
+    private final ByteWriter before = new ByteWriter();
+    private final ByteWriter after = new ByteWriter();
+    private final List<WeightedBatch> waiting = new ArrayList<>();
+    private int waitingRows;
+    private long waitingBytes;
+
+    /** Those of the keys in the blocks since the last filter. */
+    private long[] hashes = {};
+
+    private int hashCount;
+    private int unfilteredBlocks;
+    private int blockRows = MOST_BLOCK_ROWS / 2;
+    private WeightedBatch last;
+    private int lastRow;
+    private long rows;
+    private long retractions;
+    private long size;
+
+    public RunWriter(BatchShape shape, Sizes sizes, Output output) {
+        this.shape = shape;
+        this.sizes = sizes;
         this.output = output;
-        this.work = work;
+        packer = ColumnPacker.ofSeries(shape.width() + 1);
     }
 
-    /** A run on the heap. */
-    public static Run inMemory(RowOrder order, List<WeightedBatch> batches, WorkContext work) {
-        var contents = new ArrayList<byte[]>();
-        var writer = new RunWriter(order, contents::add, work);
-        batches.forEach(writer::add);
-        return new HeapRun(writer.blocks(), contents);
+    public void add(WeightedBatch batch) {
+        if (batch.size() == 0) {
+            return;
+        }
+        waiting.add(batch);
+        waitingRows += batch.size();
+        waitingBytes += batch.heapBytes();
+        if (2L * waitingRows >= sizes.blockRows() || waitingBytes >= 2 * MOST_BLOCK_HEAP_BYTES) {
+            writeWaiting();
+        }
     }
 
-    public void add(WeightedBatch rows) {
-        for (WeightedBatch block : rows.cutIntoBlocks(work.sizes().blockRows())) {
-            byte[] packed = block.pack();
-            blocks.add(new Run.Block(
-                    order.position(block, block.size() - 1), block.size(), packed.length, checksum(packed)));
-            output.accept(packed);
+    private void writeWaiting() {
+        WeightedBatch batch = shape.concatenate(waiting);
+        long[] ofRow = KeyHashes.of(shape.order(), shape.keyWidth(), batch);
+        packer.load(batch.withWeights(shape.width()), batch.size());
+        int most = Math.clamp((long) MOST_BLOCK_HEAP_BYTES * waitingRows / waitingBytes, 1, sizes.blockRows());
+        for (int from = 0; from < batch.size(); ) {
+            int left = batch.size() - from;
+            int until = from + Math.ceilDiv(left, Math.ceilDiv(left, Math.min(most, blockRows)));
+            writeBlock(batch, from, until);
+            remember(ofRow, from, until);
+            from = until;
         }
-        work.countWritten(rows.size());
+        rows += batch.size();
+        retractions += batch.negativeWeights();
+        waiting.clear();
+        waitingRows = 0;
+        waitingBytes = 0;
     }
 
-    public List<Run.Block> blocks() {
-        return List.copyOf(blocks);
+    private void writeBlock(WeightedBatch batch, int from, int until) {
+        int fenceLength = encodeFence(batch, from);
+        // After a fence that was cut short, a key may be looked for from the block before, so both need the same filter.
+        if (unfilteredBlocks >= Math.min(BLOCKS_PER_FILTER, sizes.blockRows()) && fenceLength < Fences.MOST_BYTES) {
+            writeFilter();
+        }
+        packer.pack(from, until, packed);
+        blockRows = Math.clamp((long) BLOCK_BYTES * (until - from) / packed.size(), LEAST_BLOCK_ROWS, MOST_BLOCK_ROWS);
+        index.addBlock(flush(), until - from, after.array(), fenceLength);
+        unfilteredBlocks++;
+        last = batch;
+        lastRow = until - 1;
     }
 
-    public static int checksum(byte[] bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
+    /** Leaves in {@link #after} a prefix of a row's position, and returns how much of that tells it from the last block's. */
+    private int encodeFence(WeightedBatch batch, int row) {
+        before.reset();
+        after.reset();
+        for (RowOrder.Part part : shape.order().parts()) {
+            part.write(batch, row, after);
+            if (last != null) {
+                part.write(last, lastRow, before);
+                int differs = Arrays.mismatch(before.array(), 0, before.size(), after.array(), 0, after.size());
+                if (differs >= 0) {
+                    return differs + 1;
+                }
+            }
+            if (after.size() >= Fences.MOST_BYTES) {
+                break;
+            }
+        }
+        return after.size();
     }
 
-    private static final class HeapRun implements Run {
-        private final List<Block> blocks;
-        private final List<byte[]> contents;
-        private final long rows;
-
-        HeapRun(List<Block> blocks, List<byte[]> contents) {
-            this.blocks = blocks;
-            this.contents = contents;
-            this.rows = blocks.stream().mapToLong(Block::rows).sum();
+    private void remember(long[] ofRow, int from, int until) {
+        hashes = LongArrays.grow(hashes, hashCount + until - from, hashCount);
+        for (int row = from; row < until; row++) {
+            hashes[hashCount] = ofRow[row];
+            hashCount += row == from || ofRow[row] != ofRow[row - 1] ? 1 : 0;
         }
+    }
 
-        @Override
-        public List<Block> blocks() {
-            return blocks;
-        }
+    private void writeFilter() {
+        new BloomFilter(hashes, hashCount).write(packed);
+        index.addFilter(flush());
+        hashCount = 0;
+        unfilteredBlocks = 0;
+    }
 
-        @Override
-        public byte[] read(int block) {
-            return contents.get(block);
-        }
+    private Extent flush() {
+        var extent = new Extent(size, packed.size(), Extent.checksum(packed.array(), 0, packed.size()));
+        output.append(packed.array(), 0, packed.size());
+        size += packed.size();
+        packed.reset();
+        return extent;
+    }
 
-        @Override
-        public long rows() {
-            return rows;
+    public RunSummary finish() {
+        if (waitingRows > 0) {
+            writeWaiting();
         }
+        if (last != null) {
+            writeFilter();
+            shape.order().write(last, lastRow, after);
+        }
+        index.write(shape, after, packer, packed);
+        Extent written = flush();
+        return new RunSummary(rows, retractions, size, written.length(), written.checksum());
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import java.util.Iterator;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.KeyedCursor;
@@ -21,18 +22,18 @@ import java.util.List;
  * @param runs the oldest first
  */
 public record Trace(BatchShape shape, List<Run> runs) {
-    public static Trace empty(BatchShape shape) {
+    private static final int FIRST_ROWS_OF_RANGE = 32;
+
+public static Trace empty(BatchShape shape) {
         return new Trace(shape, List.of());
     }
 
     /** With these rows added, as one run on the heap. They may be in any order, and later ones are newer. */
     public Trace insert(WeightedBatch rows, WorkContext work) {
-        return rows.size() == 0
-                ? this
-                : attach(RunWriter.inMemory(shape.order(), List.of(shape.consolidate(rows)), work));
-    }
+        return insertConsolidated(shape.consolidate(rows), work);
+}
 
-    /** The same for rows that are already consolidated. It shares their arrays. */
+/** The same for rows that are already consolidated. It shares their arrays. */
     public Trace insertConsolidated(WeightedBatch rows, WorkContext work) {
         return rows.size() == 0 ? this : attach(Run.onHeap(shape, List.of(rows), work));
     }
@@ -61,25 +62,17 @@ public record Trace(BatchShape shape, List<Run> runs) {
      * @param columns the batches have these. Any others may be null, those of the key too
      */
     public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
-        return KeyedCursor.keyByKey(keys, range -> scan(range, columns, work));
+        return lookupFirst(keys, LookupCursor.NO_LIMIT, columns, work);
     }
 
-    /** Like {@link #lookup}, but only each key's first {@code limit} rows of positive weight. It does not read the rest. */
+    /** Like {@link #lookup}, but each key's rows end with its {@code limit}-th of positive weight. It does not read the rest. */
     public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
-        return KeyedCursor.keyByKey(keys, range -> {
-            int[] left = {limit};
-            return scan(range, columns, work).flatMap(rows -> {
-                WeightedBatch shown = rows.whereWeight(weight -> weight > 0);
-                int count = Math.min(left[0], shown.size());
-                left[0] -= count;
-                return BatchCursor.of(shown.slice(0, count), rows.size());
-            });
-        });
-    }
+        return new LookupCursor(this, keys, limit, columns, work);
+}
 
-    /** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
+/** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
     public BatchCursor scan(PositionRange range, BitSet columns, WorkContext work) {
-        return read(List.of(range), columns, work);
+        return withoutTombstones(sum(range, columns, work));
     }
 
     /**
@@ -87,7 +80,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
      * parts stay together, and the bounds are such keys, so they also cut any other trace that has the same key.
      */
     public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
-        return List.of(range);
+        return storedRows() <= rows ? List.of(range) : new RangeSplitter(this, keyWidth, work).split(range, Math.max(1, rows));
     }
 
     /** With a run that was built elsewhere, as by a backfill. */
@@ -96,36 +89,66 @@ public record Trace(BatchShape shape, List<Run> runs) {
     }
 
     /**
-     * The rows within some ranges, consolidated and in order. A lookup of many keys is one call, with a range for each.
+     * The rows within some ranges, consolidated and in order. For many keys, a {@link #lookup} is much cheaper.
      *
      * @param ranges which ascend, and do not overlap
      * @param columns the batches have these and the {@linkplain BatchShape#essentialColumns essential ones}
      */
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        return sum(runs, ranges, columns, work)
-                .flatMap(rows -> BatchCursor.of(
-                        shape.withoutTombstones(rows), work.sizes().batchRows()));
-    }
+        BitSet wanted = withEssential(columns);
+        if (ranges.size() == 1) {
+            return scan(ranges.getFirst(), wanted, work);
+        }
+        Iterator<PositionRange> rest = ranges.iterator();
+        return new BatchCursor() {
+            private BatchCursor current = () -> null;
 
-    private BatchCursor sum(List<Run> some, List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        BitSet read = shape.essentialColumns();
-        read.or(columns);
-        return new MergingCursor(
-                shape,
-                some.stream()
-                        .map(run -> new RunCursor(run, shape.order(), ranges, read, work))
-                        .toList(),
-                work);
+            @Override
+            public WeightedBatch next() {
+                WeightedBatch rows = current.next();
+                while (rows == null && rest.hasNext()) {
+                    current = scan(rest.next(), wanted, work);
+                    rows = current.next();
+                }
+                return rows;
+            }
+        };
     }
 
     /** All rows in order, and the tombstones among them. It is for writes that have yet to be laid over older rows. */
     public BatchCursor withTombstones(BitSet columns, WorkContext work) {
-        return sum(runs, List.of(PositionRange.ALL), columns, work);
+        return sum(PositionRange.ALL, withEssential(columns), work);
     }
 
-    /** The rows in its runs, some of which may cancel. */
+    private BitSet withEssential(BitSet columns) {
+        BitSet all = shape.essentialColumns();
+        all.or(columns);
+        return all;
+    }
+
+    private BatchCursor sum(PositionRange range, BitSet columns, WorkContext work) {
+        if (runs.isEmpty()) {
+            return () -> null;
+        }
+        if (runs.size() == 1 && range.isAll() && runs.getFirst() instanceof HeapRun run) {
+            return run.scan(shape.width(), columns, work);
+        }
+        return new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : FIRST_ROWS_OF_RANGE, columns, work);
+    }
+
+    private BatchCursor withoutTombstones(BatchCursor sum) {
+        return () -> {
+            WeightedBatch rows = sum.next();
+            return rows == null ? null : shape.withoutTombstones(rows);
+        };
+    }
+
+    /** Up to 96 leading bytes of some stored row's position, or null if there is none. That row may have been retracted. */
+public byte[] anyPosition() { return runs.stream().filter(run -> run.rows() > 0).findFirst().map(Run::firstPosition).orElse(null); }
+
+/** The rows in its runs, some of which may cancel. */
     public long storedRows() {
-        return runs.stream().mapToLong(Run::rows).sum();
+        long rows = 0; for (Run run : runs) { rows += run.rows(); } return rows;
     }
 
     /**
@@ -153,10 +176,8 @@ public record Trace(BatchShape shape, List<Run> runs) {
     public BatchCursor merge(List<Run> neighbours, WorkContext work) {
         var all = new BitSet();
         all.set(0, shape.width());
-        BatchCursor sum = sum(neighbours, List.of(PositionRange.ALL), all, work);
-        return neighbours.getFirst().equals(runs.getFirst())
-                ? sum.flatMap(rows -> BatchCursor.of(shape.withoutTombstones(rows), rows.size()))
-                : sum;
+        BatchCursor sum = new Trace(shape, neighbours).sum(PositionRange.ALL, all, work);
+        return neighbours.getFirst().equals(runs.getFirst()) ? withoutTombstones(sum) : sum;
     }
 
     /**

@@ -255,8 +255,7 @@ final class BatchGraph {
                 ? trace
                 : merged(trace.replace(
                         due,
-                        RunWriter.inMemory(
-                                trace.shape().order(), trace.merge(due, work).toList(), work)));
+                        Run.onHeap(trace.shape(), trace.merge(due, work).toList(), work)));
     }
 
     private <T> List<T> onEachShard(Function<Integer, T> make) {

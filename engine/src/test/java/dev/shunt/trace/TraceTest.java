@@ -1,5 +1,8 @@
 package dev.shunt.trace;
 
+import dev.shunt.batch.Keys;
+import dev.shunt.value.vector.Vector;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,10 +142,84 @@ class TraceTest {
 
     @Test
     void aScanFailsRatherThanPassItsMemory() {
-        Trace trace = Trace.empty(TABLE).insert(numbered(0, 1000, 1), work);
+        Trace trace = hugeRows();
 
-        assertThatThrownBy(trace.read(ALL, Batches.allColumns(), work.child("a read", 1000))::toList)
+        assertThatThrownBy(trace.read(ALL, Batches.allColumns(), work.child("a read", 1 << 20))::toList)
                 .isInstanceOf(WorkFailure.OutOfMemory.class);
+    }
+
+    @Test
+    void hugeRowsComeOneAtATimeAndAnAbandonedCursorHoldsNoMemory() {
+        Trace trace = hugeRows();
+
+        assertThat(trace.read(ALL, Batches.allColumns(), work).toList()).hasSize(6);
+        assertThat(trace.lookup(ids(0, 6), Batches.allColumns(), work).toList()).hasSize(6);
+        assertThat(trace.read(ALL, Batches.allColumns(), work).next().size()).isOne();
+        assertThat(work.bytes()).isZero();
+    }
+
+    private Trace hugeRows() {
+        List<Weighted> rows = LongStream.range(0, 6).mapToObj(id -> Weighted.of(1, id, "x".repeat(2 << 20) + id)).toList();
+        return BytesRun.packed(Trace.empty(TABLE).insert(Batches.of(rows), work));
+    }
+
+    @Test
+    void aFlippedBitNeverChangesWhatALookupOrAScanGives() {
+        work = WorkContext.ofNode(64 << 20, new Sizes(8, 4, 8, 4));
+        Trace good = Trace.empty(TABLE).insert(numbered(0, 30, 1), work);
+        List<Weighted> expected = Batches.rows(good.read(ALL, Batches.allColumns(), work));
+        for (int bit = 0; bit < Byte.SIZE * BytesRun.of(good.runs().getFirst()).bytes.length; bit++) {
+            Trace trace = BytesRun.packed(good);
+            ((BytesRun) trace.runs().getFirst()).bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+
+            assertThatThrownBy(trace.lookup(ids(0, 30), Batches.allColumns(), work)::toList).isInstanceOf(WorkFailure.DamagedFile.class);
+            try {
+                assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), work))).isEqualTo(expected);
+            } catch (WorkFailure.DamagedFile _) {
+                // A scan reads all but the filters.
+            }
+        }
+    }
+
+    @Test
+    void lookupsOfAbsentKeysSoonReadFewBlocks() {
+        WeightedBatch even = numbered(0, 200_000, 1).select(IntStream.range(0, 100_000).map(row -> 2 * row).toArray(), 100_000);
+        Trace trace = BytesRun.packed(Trace.empty(TABLE).insert(even, work));
+        for (int id = 1; id < 200_000; id += 20) {
+            assertThat(trace.lookup(ids(id, id + 1), new BitSet(), work).toList()).isEmpty();
+        }
+
+        assertThat(((BytesRun) trace.runs().getFirst()).bytesRead / 10_000).isLessThan(100);
+    }
+
+    @Test
+    void theFirstRowOfAHotKeyCostsAFewRowsAndRetractedOnesAreHeldAgainstTheirRun() {
+        var shape = new BatchShape(RowOrder.byKey(2), 2, 0, new Combine.AddWeights());
+        Trace trace = BytesRun.packed(Trace.empty(shape).insert(numbered(0, 9000, 1), work)).insert(numbered(0, 2, -1), work);
+        Keys all = Keys.of(new Vector[0], 1);
+
+        assertThat(Batches.rows(trace.lookupFirst(all, 1, Batches.allColumns(), work))).containsExactly(Weighted.of(1, 2L, "row 2"));
+        assertThat(work.rowsRead()).isLessThan(10);
+
+        Trace later = trace.insert(numbered(2, 3000, -1), work);
+        assertThat(Batches.rows(later.lookupFirst(all, 1, Batches.allColumns(), work))).containsExactly(Weighted.of(1, 3000L, "row 3000"));
+        assertThat(later.runs().getFirst().wastedReads()).isBetween(6000L, 6100L);
+    }
+
+    @Test
+    void rowsThatAreOlderThanAColumnHaveNullThere() {
+        Trace trace = BytesRun.packed(Trace.empty(TABLE).insert(numbered(0, 1, 1), work))
+                .insert(numbered(1, 2, 1), work)
+                .widen(3)
+                .insert(Batches.of(List.of(Weighted.of(1, 2L, "row 2", 7L))), work);
+
+        assertThat(Batches.rows(trace.lookup(ids(0, 3), Batches.allColumns(), work)))
+                .containsExactly(Weighted.of(1, 0L, "row 0", null), Weighted.of(1, 1L, "row 1", null), Weighted.of(1, 2L, "row 2", 7L))
+                .isEqualTo(Batches.rows(trace.merge(trace.runs(), work)));
+    }
+
+    private static Keys ids(int from, int until) {
+        return Keys.ofSorted(TABLE.order(), 1, numbered(from, until, 1));
     }
 
     private Trace settled(Trace trace) {
@@ -151,7 +228,7 @@ class TraceTest {
     }
 
     private Run merge(Trace trace, List<Run> runs) {
-        return RunWriter.inMemory(trace.shape().order(), trace.merge(runs, work).toList(), work);
+        return Run.onHeap(trace.shape(), trace.merge(runs, work).toList(), work);
     }
 
     private static WeightedBatch numbered(int from, int until, long weight) {

@@ -1,5 +1,7 @@
 package dev.shunt.trace.files;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -13,10 +15,11 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A folder that exists. It keeps no file open, as interrupting one reader of a shared channel would close that for all. */
+/** A folder that exists. A file whose blocks have been read stays open until it is deleted or replaced. */
 public final class DiskFolder implements Folder {
     private final Path path;
-    private volatile boolean closed;
+    private final Map<String, OpenFile> open = new ConcurrentHashMap<>();
+private volatile boolean closed;
 
     public DiskFolder(Path path) {
         this.path = path;
@@ -31,8 +34,7 @@ public final class DiskFolder implements Folder {
     }
 
     @Override
-    public void close() {
-        closed = true;
+    public synchronized void close() { closed = true; open.keySet().forEach(this::forget);
     }
 
     @Override
@@ -44,7 +46,7 @@ public final class DiskFolder implements Folder {
 
     @Override
     public Output create(String name) throws IOException {
-        var stream = new FileOutputStream(path().resolve(name).toFile());
+        forget(name); var stream = new FileOutputStream(path().resolve(name).toFile());
         return new Output() {
             @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {
@@ -82,13 +84,38 @@ public final class DiskFolder implements Folder {
     }
 
     @Override
+    public void readBlock(String name, long offset, byte[] into, int at, int length) throws IOException {
+        OpenFile file = open.get(name);
+        while (file == null || !file.tryRead(offset, into, at, length)) {
+            file = reopen(name, file);
+        }
+    }
+
+    private synchronized OpenFile reopen(String name, OpenFile stale) throws IOException {
+        if (open.get(name) == stale) {
+            forget(name);
+        }
+        if (!open.containsKey(name)) {
+            open.put(name, new OpenFile(path().resolve(name)));
+        }
+        return open.get(name);
+    }
+
+    private synchronized void forget(String name) {
+        OpenFile file = open.remove(name);
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(path().resolve(from), path().resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(path().resolve(from), path().resolve(to), StandardCopyOption.ATOMIC_MOVE); forget(from); forget(to);
     }
 
     @Override
     public void delete(String name) throws IOException {
-        Files.deleteIfExists(path().resolve(name));
+        Files.deleteIfExists(path().resolve(name)); forget(name);
     }
 
     @Override

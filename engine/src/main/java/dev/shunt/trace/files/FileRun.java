@@ -1,37 +1,23 @@
 package dev.shunt.trace.files;
 
-import dev.shunt.codec.Codec;
-import dev.shunt.trace.Run;
-import java.util.List;
+import dev.shunt.trace.PackedRun;
+import dev.shunt.work.WorkFailure;
 
-/** A run in a file. The list of its blocks stays on the heap, and a block is checked each time that it is read. */
-public final class FileRun implements Run {
-    /** As it lies in the file, after the blocks. */
-    record Index(List<Block> blocks) {}
-
+/** A run in a file. Nothing is read until its rows are. */
+public final class FileRun extends PackedRun {
     private final CheckedFiles files;
     private final SavedRun saved;
-    private final List<Block> blocks;
-    private final long[] offsets;
-    private final long rows;
+    private final String name;
 
-    FileRun(CheckedFiles files, SavedRun saved, List<Block> blocks) {
+    private FileRun(CheckedFiles files, SavedRun saved) {
+        super(saved.summary());
         this.files = files;
         this.saved = saved;
-        this.blocks = blocks;
-        rows = blocks.stream().mapToLong(Block::rows).sum();
-        offsets = new long[blocks.size()];
-        long offset = saved.offset();
-        for (int block = 0;
-                block < offsets.length;
-                offset += blocks.get(block++).bytes()) {
-            offsets[block] = offset;
-        }
+        name = saved.file().name();
     }
 
     public static FileRun open(CheckedFiles files, SavedRun saved) {
-        byte[] index = files.read(saved.file().name(), saved.indexOffset(), saved.indexBytes(), saved.indexChecksum());
-        return new FileRun(files, saved, Codec.decode(index, Index.class).blocks());
+        return new FileRun(files, saved);
     }
 
     public SavedRun saved() {
@@ -39,26 +25,26 @@ public final class FileRun implements Run {
     }
 
     @Override
-    public List<Block> blocks() {
-        return blocks;
+    protected void read(long offset, byte[] into, int at, int length) {
+        files.reading(name, () -> {
+            files.folder().readBlock(name, saved.offset() + offset, into, at, length);
+            return null;
+        });
     }
 
     @Override
-    public byte[] read(int block) {
-        return files.read(
-                saved.file().name(),
-                offsets[block],
-                blocks.get(block).bytes(),
-                blocks.get(block).checksum());
+    protected void willRead(long[] offsets, int[] lengths, int count) {
+        for (int block = 0; block < count; block++) {
+            offsets[block] += saved.offset();
+        }
+        files.reading(name, () -> {
+            files.folder().willRead(name, offsets, lengths, count);
+            return null;
+        });
     }
 
     @Override
-    public long bytes() {
-        return saved.bytes();
-    }
-
-    @Override
-    public long rows() {
-        return rows;
+    protected WorkFailure damage(long offset) {
+        return files.damage(name, "the bytes from %d on fail their checksum".formatted(saved.offset() + offset));
     }
 }

@@ -29,6 +29,14 @@ public interface Folder {
      */
     byte[] read(String name, long offset, int length) throws IOException;
 
+    /** Like {@link #read}, for the many small reads of a file of runs. The folder may keep the file open for them. */
+    default void readBlock(String name, long offset, byte[] into, int at, int length) throws IOException {
+        System.arraycopy(read(name, offset, length), 0, into, at, length);
+    }
+
+    /** Says that the first {@code count} of these blocks are about to be read, so that they can be fetched side by side. */
+    default void willRead(String name, long[] offsets, int[] lengths, int count) throws IOException {}
+
     /** Atomically replaces any file of the new name. */
     void rename(String from, String to) throws IOException;
 

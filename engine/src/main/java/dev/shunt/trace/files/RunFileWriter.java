@@ -1,5 +1,6 @@
 package dev.shunt.trace.files;
 
+import dev.shunt.trace.RunSummary;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.codec.Codec;
@@ -14,8 +15,8 @@ import java.util.function.Function;
 public final class RunFileWriter {
     private final NewFile file;
     private final List<Function<RunFile, FileRun>> runs = new ArrayList<>();
-    private long startOfRun;
-    private RunWriter open;
+    
+    private RunWriter open; private WorkContext workOfRun;
 
     public RunFileWriter(NewFile file) {
         this.file = file;
@@ -23,39 +24,26 @@ public final class RunFileWriter {
 
     /** Takes a run as it is, from the heap or from another file. */
     public void copy(Run run) {
-        for (int block = 0; block < run.blocks().size(); block++) {
-            append(run.read(block));
-        }
-        end(run.blocks());
-    }
+        end(run.writeTo(file::append));
+}
 
-    public void begin(BatchShape shape, WorkContext work) {
-        open = new RunWriter(shape.order(), this::append, work);
+public void begin(BatchShape shape, WorkContext work) {
+        open = new RunWriter(shape, work.sizes(), file::append); workOfRun = work;
     }
 
     /** Consolidated rows, all of which come after those added since {@link #begin}. */
     public void add(WeightedBatch rows) {
-        open.add(rows);
+        open.add(rows); workOfRun.countWritten(rows.size());
     }
 
     public void end() {
-        end(open.blocks());
+        end(open.finish());
+        open = null;
     }
 
-    private void append(byte[] bytes) {
-        file.append(bytes, 0, bytes.length);
-    }
-
-    private void end(List<Run.Block> blocks) {
-        byte[] index = Codec.encode(new FileRun.Index(blocks));
-        long offset = startOfRun;
-        long indexOffset = file.size();
-        int indexBytes = index.length;
-        int indexChecksum = RunWriter.checksum(index);
-        append(index);
-        startOfRun = file.size();
-        runs.add(whole ->
-                new FileRun(file.files(), new SavedRun(whole, offset, indexOffset, indexBytes, indexChecksum), blocks));
+    private void end(RunSummary summary) {
+        long offset = file.size() - summary.bytes();
+        runs.add(whole -> FileRun.open(file.files(), new SavedRun(whole, offset, summary)));
     }
 
     /** The runs so far, in their order, as they would be in this file. It reads nothing, so the file need not be finished. */

@@ -1,24 +1,30 @@
 package dev.shunt.trace.files;
 
+import dev.shunt.trace.RunSummary;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
-/** A run's blocks lie from {@code offset} up to {@code indexOffset}, where the list of them follows. */
-public record SavedRun(RunFile file, long offset, long indexOffset, int indexBytes, int indexChecksum) {
+/** Where a run lies, and all that is known of it without reading its file. */
+public record SavedRun(RunFile file, long offset, RunSummary summary) {
     public static SavedRun read(RunFile file, ByteReader in) {
-        return new SavedRun(file, in.readVarLong(), in.readVarLong(), in.readVarInt(), in.readInt());
+        return new SavedRun(
+                file,
+                in.readVarLong(),
+                new RunSummary(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarInt(), in.readInt()));
     }
 
     /** All but its file. */
     public void write(ByteWriter out) {
         out.writeVarLong(offset);
-        out.writeVarLong(indexOffset);
-        out.writeVarLong(indexBytes);
-        out.writeInt(indexChecksum);
+        out.writeVarLong(summary.rows());
+        out.writeVarLong(summary.retractions());
+        out.writeVarLong(summary.bytes());
+        out.writeVarLong(summary.indexBytes());
+        out.writeInt(summary.indexChecksum());
     }
 
     /** How much of its file it takes. */
     public long bytes() {
-        return indexOffset + indexBytes - offset;
+        return summary.bytes();
     }
 }

@@ -1,0 +1,37 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.Keys;
+
+/** Those of a lookup's keys that one run may have, in ascending order, and the block in which to look for each. */
+final class Candidates {
+    final Keys keys;
+    final int[] indexes;
+    final int[] blocks;
+    int count;
+
+    Candidates(Keys keys, int capacity) {
+        this.keys = keys;
+        indexes = new int[capacity];
+        blocks = new int[capacity];
+    }
+
+    /** Moves those from one place up to another that pass a filter to {@code target}, and returns where they end. */
+    int filter(BloomFilter filter, int keyWidth, int from, int until, int target) {
+        long[] hashes = keys.hashes(keyWidth);
+        int kept = target;
+        for (int place = from; place < until; place++) {
+            int key = indexes[place];
+            indexes[kept] = key;
+            blocks[kept] = blocks[place];
+            kept += filter.mayContain(hashes[key]) ? 1 : 0;
+        }
+        return kept;
+    }
+
+    /** Likewise with no filter. */
+    int move(int from, int until, int target) {
+        System.arraycopy(indexes, from, indexes, target, until - from);
+        System.arraycopy(blocks, from, blocks, target, until - from);
+        return target + until - from;
+    }
+}

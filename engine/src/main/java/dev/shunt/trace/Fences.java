@@ -1,0 +1,131 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.EncodedKeys;
+import dev.shunt.batch.Positions;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+/**
+ * Finds blocks by position. A block's fence is the shortest prefix of its first position that is above the block before: between
+ * "carrot" and "cattle" it is "cat". The first block's fence is its whole first position, and the run's last position follows the fences.
+ */
+final class Fences {
+    /** A fence is cut off here. One of this length stands for its block's first position, which then has to be read. */
+    static final int MOST_BYTES = 96;
+
+    private final EncodedKeys fences;
+    private final int blockCount;
+
+    /** How many leading bytes all positions share. */
+    private final int shared;
+
+    /** Each fence's eight bytes after those. */
+    private final long[] words;
+
+    Fences(EncodedKeys fences, int blockCount) {
+        this.fences = fences;
+        this.blockCount = blockCount;
+        int differs = Arrays.mismatch(fences.get(0), fences.get(blockCount));
+        shared = differs < 0 ? fences.length(0) : differs;
+        words = new long[blockCount];
+        for (int block = 0; block < blockCount; block++) {
+            words[block] = fences.word(block, shared);
+        }
+    }
+
+    byte[] first() { return fences.get(0); }
+
+/** Whether every position that starts with a key is surely before the run's first. */
+    boolean isBefore(EncodedKeys keys, int key) {
+        return keys.compareShared(key, fences, 0) < 0;
+    }
+
+    boolean isAfter(EncodedKeys keys, int key) {
+        return keys.compareShared(key, fences, blockCount) > 0;
+    }
+
+    boolean mayStartWith(int block, EncodedKeys keys, int key) {
+        return block < blockCount && keys.compareShared(key, fences, block) == 0;
+    }
+
+    /** The last block whose fence is not above a bound, or else the first. */
+    int blockOf(EncodedKeys bound, IntFunction<byte[]> firstPositions) {
+        if (isBefore(bound, 0)) {
+            return 0;
+        }
+        return isAfter(bound, 0) ? blockCount - 1 : breakTie(below(bound.word(0, shared)), bound, 0, firstPositions);
+    }
+
+    /**
+     * Drops the keys outside the run, and finds that block for each other. Their binary searches take each step together, so that their
+     * cache misses overlap.
+     */
+    void narrow(Candidates candidates, IntFunction<byte[]> firstPositions) {
+        EncodedKeys keys = candidates.keys.encoded();
+        int[] indexes = candidates.indexes;
+        int all = candidates.count;
+        int from = isBefore(keys, indexes[0]) ? Positions.first(1, all, place -> !isBefore(keys, indexes[place])) : 0;
+        int until = isAfter(keys, indexes[all - 1]) ? Positions.first(from, all - 1, place -> isAfter(keys, indexes[place])) : all;
+        int count = candidates.move(from, until, 0);
+        candidates.count = count;
+        if (count == 0) {
+            return;
+        }
+        var wanted = new long[count];
+        for (int place = 0; place < count; place++) {
+            wanted[place] = keys.word(indexes[place], shared);
+        }
+        int[] blocks = candidates.blocks;
+        searchInStep(wanted, blocks);
+        for (int place = 0; place < count; place++) {
+            if (blocks[place] + 1 < blockCount && words[blocks[place] + 1] == wanted[place]) {
+                blocks[place] = breakTie(blocks[place], keys, indexes[place], firstPositions);
+            }
+        }
+    }
+
+    private void searchInStep(long[] wanted, int[] blocks) {
+        int first = below(wanted[0]);
+        int last = wanted.length == 1 ? first : below(wanted[wanted.length - 1]);
+        Arrays.fill(blocks, 0, wanted.length, first);
+        for (int length = last - first + 1; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            for (int place = 0; place < wanted.length; place++) {
+                blocks[place] += half & lessMask(words[blocks[place] + half], wanted[place]);
+            }
+        }
+    }
+
+    /** All ones if the first is less, and else 0, with no branch that could be mispredicted. */
+    private static int lessMask(long first, long second) {
+        long difference = first - second;
+        return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> (Long.SIZE - 1));
+    }
+
+    /** The last block whose word is less, or else the first. */
+    private int below(long word) {
+        int block = 0;
+        for (int length = blockCount; length > 1; length -= length >>> 1) {
+            block += (length >>> 1) & lessMask(words[block + (length >>> 1)], word);
+        }
+        return block;
+    }
+
+    /** Searches the fences after a block that have a key's word. */
+    private int breakTie(int below, EncodedKeys keys, int key, IntFunction<byte[]> firstPositions) {
+        long word = keys.word(key, shared);
+        int reach = 1;
+        while (reach < blockCount - below && words[below + reach] == word) {
+            reach *= 2;
+        }
+        return Positions.first(below + 1, Math.min(blockCount, below + reach), block -> isAbove(block, keys, key, firstPositions)) - 1;
+    }
+
+    private boolean isAbove(int block, EncodedKeys keys, int key, IntFunction<byte[]> firstPositions) {
+        int order = fences.compareShared(block, keys, key);
+        if (order != 0 || fences.length(block) > keys.length(key)) {
+            return order >= 0;
+        }
+        return fences.length(block) == MOST_BYTES && Arrays.compareUnsigned(firstPositions.apply(block), keys.get(key)) > 0;
+    }
+}

@@ -1,0 +1,225 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.Ranks;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The stored rows that one step of a cursor has found, run by run, and their sum. A column is decoded only when it is needed. If
+ * it is needed only to order rows, then just for the rows whose keys are in several runs.
+ */
+final class FoundRows {
+    /**
+     * Some rows of a block: those from one up to another, or if there is a list of rows, those at these places of that.
+     *
+     * @param run tells the runs of a trace apart
+     */
+ record Piece(int run, RunBlock block, int from, int until) {
+        int size() {
+            return until - from;
+        }
+    }
+
+    private final BatchShape shape;
+    private final List<Piece> pieces;
+    private final int[] rows;
+    private final Vector[] decoded;
+    private final int size;
+
+    /** @param pieces a run's are neighbours, and in order. If two runs have the same position, the older comes first */
+    FoundRows(BatchShape shape, List<Piece> pieces, int[] rows) {
+        this.shape = shape;
+        this.pieces = pieces;
+        this.rows = rows;
+        decoded = new Vector[shape.width()];
+        int total = 0;
+        for (Piece piece : pieces) {
+            total += piece.size();
+        }
+        size = total;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** About what decoding and adding them up takes of the heap. */
+    long bytes(BitSet columns) {
+        long bytes = 2L * Long.BYTES * size * (2 + Math.min(shape.width(), columns.cardinality()));
+        for (Piece piece : pieces) {
+            bytes += piece.block.bytesOf(piece.size());
+        }
+        return bytes;
+    }
+
+    /** They are then consolidated as they are. */
+    boolean areOfOneRun() {
+        return pieces.getFirst().run == pieces.getLast().run;
+    }
+
+    /** As they were found. */
+    WeightedBatch decode(BitSet wanted) {
+        return decode(wanted, shape.width());
+    }
+
+    private WeightedBatch decode(BitSet wanted, int alsoFrom) {
+        var columns = new Vector[shape.width()];
+        for (int column = 0; column < columns.length; column++) {
+            columns[column] = column >= alsoFrom || wanted.get(column) ? column(column) : null;
+        }
+        var weights = new VectorBuilder(size);
+        for (Piece piece : pieces) {
+            copy(piece, piece.block.width(), weights);
+        }
+        return new WeightedBatch(columns, ((Vector.Longs) weights.build()).values(), size);
+    }
+
+    private Vector column(int column) {
+        if (decoded[column] == null) {
+            VectorBuilder values = shape.newColumn(column, size);
+            for (Piece piece : pieces) {
+                if (column < piece.block.width()) {
+                    copy(piece, column, values);
+                } else {
+                    values.addNulls(piece.size());
+                }
+            }
+            decoded[column] = values.build();
+        }
+        return decoded[column];
+    }
+
+    private void copy(Piece piece, int column, VectorBuilder into) {
+        boolean unbroken = rows != null && piece.size() > 1 && rows[piece.until - 1] - rows[piece.from] == piece.size() - 1;
+        int from = unbroken ? rows[piece.from] : piece.from;
+        piece.block.columns().copy(column, unbroken ? null : rows, from, from + piece.size(), into);
+    }
+
+    /** By the first so many parts of their positions. */
+    Ranks rank(int width) {
+        RowOrder order = shape.order();
+        for (int part = 0; part < width; part++) {
+            int column = order.parts().get(part).column();
+            if (column >= 0) {
+                column(column);
+            }
+        }
+        return order.rank(width, new WeightedBatch(decoded, null, size));
+    }
+
+    /** @param ranks by their whole positions */
+BatchShape.Combined sum(Ranks ranks, BitSet wanted) {
+        WeightedBatch all = decode(wanted, shape.width() - shape.totals());
+        BatchShape.Combined sum = shape.combine(all, ranks);
+        if (sum.rows().size() < size && shape.combine() instanceof Combine.AddWeights) {
+            countRetracted(all.weights(), sum);
+        }
+        return sum;
+    }
+
+    /** From ranks by the first {@code width} parts to ranks by all. The rows of a key that only one run has are in order already. */
+Ranks refine(Ranks keys, int width) { if (width == shape.order().parts().size()) { return keys; }
+        int[] keyOfRow = keys.ofRow();
+        var starts = new int[keys.count() + 1];
+        boolean[] contested = countKeys(keyOfRow, starts);
+        var ranks = new int[size];
+        var tied = new int[size];
+        int ties = 0;
+        for (int row = 0; row < size; row++) {
+            if (contested[keyOfRow[row]]) {
+                tied[ties++] = row;
+            } else {
+                ranks[row] = starts[keyOfRow[row]]++;
+            }
+        }
+        if (ties > 0) {
+            int[] amongTies = select(tied, ties).rank(shape.order().parts().size()).ofRow();
+            var least = new int[keys.count()];
+            Arrays.fill(least, Integer.MAX_VALUE);
+            for (int tie = 0; tie < ties; tie++) {
+                int key = keyOfRow[tied[tie]];
+                least[key] = Math.min(least[key], amongTies[tie]);
+            }
+            for (int tie = 0; tie < ties; tie++) {
+                int key = keyOfRow[tied[tie]];
+                ranks[tied[tie]] = starts[key] + amongTies[tie] - least[key];
+            }
+        }
+        return new Ranks(ranks, size);
+    }
+
+    /** Finds how many rows come before each key, and returns for each whether several runs have it. */
+    private boolean[] countKeys(int[] keyOfRow, int[] starts) {
+        var contested = new boolean[starts.length];
+        int run = -1;
+        int row = 0;
+        int previous = -1;
+        for (Piece piece : pieces) {
+            previous = piece.run == run ? previous : -1;
+            run = piece.run;
+            for (int end = row + piece.size(); row < end; row++) {
+                int key = keyOfRow[row];
+                contested[key] |= key != previous && starts[key + 1] > 0;
+                starts[key + 1]++;
+                previous = key;
+            }
+        }
+        for (int key = 1; key < starts.length; key++) {
+            starts[key] += starts[key - 1];
+        }
+        return contested;
+    }
+
+    /** The first {@code count} of these, which ascend. */
+    FoundRows select(int[] wanted, int count) {
+        if (count == size) {
+            return this;
+        }
+        var kept = new ArrayList<Piece>();
+        var keptRows = new int[count];
+        int place = 0;
+        int first = 0;
+        for (Piece piece : pieces) {
+            int from = place;
+            for (; place < count && wanted[place] < first + piece.size(); place++) {
+                int own = piece.from + wanted[place] - first;
+                keptRows[place] = rows == null ? own : rows[own];
+            }
+            if (place > from) {
+                kept.add(new Piece(piece.run, piece.block, from, place));
+            }
+            first += piece.size();
+        }
+        var selected = new FoundRows(shape, kept, keptRows);
+        for (int column = 0; column < decoded.length; column++) {
+            selected.decoded[column] = decoded[column] == null ? null : decoded[column].select(wanted, count);
+        }
+        return selected;
+    }
+
+    /** Tells each run of its rows that came to nothing. Each cost two reads, its own and its retraction's. */
+    private void countRetracted(long[] weights, BatchShape.Combined sum) {
+        var shown = new boolean[size];
+        for (int row = 0; row < sum.rows().size(); row++) {
+            shown[sum.newest()[row]] = true;
+        }
+        int row = 0;
+        for (Piece piece : pieces) {
+            int retracted = 0;
+            for (int end = row + piece.size(); row < end; row++) {
+                retracted += weights[row] > 0 && !shown[row] ? 1 : 0;
+            }
+            if (retracted > 0) {
+                piece.block.run().countWastedReads(2L * retracted);
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.BatchCursor;
+import java.util.BitSet;
+import dev.shunt.work.WorkContext;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.EncodedKeys;
+import dev.shunt.batch.KeyHashes;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
+
+/** A run that is one batch, as it was given. It is packed only if it lives until a checkpoint. */
+final class HeapRun extends Run {
+    private final BatchShape shape;
+    private final WeightedBatch batch;
+    private final Sizes sizes;
+    private final long bytes;
+
+    /** Made at the first lookup. */
+    private volatile BloomFilter filter;
+
+    HeapRun(BatchShape shape, WeightedBatch rows, Sizes sizes) {
+        this.shape = shape;
+        this.sizes = sizes;
+        var columns = new Vector[shape.width()];
+        for (int column = 0; column < columns.length && rows.size() > 0; column++) {
+            columns[column] = Vectors.trimmed(rows.columns()[column], rows.size());
+        }
+        batch = new WeightedBatch(columns, rows.weights(), rows.size());
+        bytes = batch.heapBytes();
+    }
+
+    /** All its rows, in a trace of some width. If they make one batch, that shares their arrays. */
+    BatchCursor scan(int width, BitSet wanted, WorkContext work) {
+        var columns = new Vector[width];
+        for (int column = wanted.nextSetBit(0); column >= 0 && column < width; column = wanted.nextSetBit(column + 1)) {
+            columns[column] = column < shape.width() ? batch.columns()[column] : Vectors.nulls(batch.size());
+        }
+        BatchCursor batches = BatchCursor.of(new WeightedBatch(columns, batch.weights(), batch.size()), Math.min(work.sizes().batchRows(), whole().rowsOfStep()));
+        return () -> {
+            WeightedBatch rows = batches.next();
+            if (rows != null) {
+                work.check();
+                work.countRead(rows.size());
+            }
+            return rows;
+        };
+    }
+
+    private RunBlock whole() {
+        return new RunBlock(this, batch, batch.size(), shape.width(), Math.max(1, bytes));
+    }
+
+    @Override
+    public long rows() {
+        return batch.size();
+    }
+
+    @Override
+    public long retractions() {
+        return batch.negativeWeights();
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override public long heapBytes() { return bytes; }
+
+@Override public RunSummary writeTo(RunWriter.Output output) {
+        var writer = new RunWriter(shape, sizes, output);
+        writer.add(batch);
+        return writer.finish();
+    }
+
+    @Override byte[] firstPosition() { return shape.order().position(batch, 0); }
+
+@Override int blockCount() {
+        return 1;
+    }
+
+    @Override
+    long rowsBefore(int block) {
+        return block == 0 ? 0 : batch.size();
+    }
+
+    @Override
+    RunBlock block(int block, BlockBuffer buffer) {
+        return whole();
+    }
+
+    @Override
+    int blockOf(RowOrder order, EncodedKeys bound) {
+        return 0;
+    }
+
+    @Override
+    boolean mayGoOn(int block, Keys keys, int key) {
+        return false;
+    }
+
+    @Override
+    void narrow(RowOrder order, Candidates candidates) {
+        if (candidates.keys.width() >= shape.keyWidth()) {
+            BloomFilter own = filter;
+            if (own == null) {
+                own = new BloomFilter(KeyHashes.of(shape.order(), shape.keyWidth(), batch), batch.size());
+                filter = own;
+            }
+            candidates.count = candidates.filter(own, shape.keyWidth(), 0, candidates.count, 0);
+        }
+        Arrays.fill(candidates.blocks, 0, candidates.count, 0);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.EncodedKeys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The sum of a trace's runs within a range, in order, and with its tombstones. Each step takes about one batch of stored rows, up to the
+ * same position in all runs. Between steps it keeps only that position.
+ */
+final class RangeCursor implements BatchCursor {
+    private static final int GROWTH = 8;
+
+    private final Trace trace;
+    private final RowOrder order;
+    private final BitSet columns;
+    private final WorkContext work;
+    private final BlockBuffer buffer;
+    private final ByteWriter scratch = new ByteWriter();
+
+    /** Null if the range has no end. */
+    private final EncodedKeys end;
+
+    /** Null once all has been read. */
+    private EncodedKeys start;
+
+    private int stepRows;
+    private BatchCursor ready = () -> null;
+
+    /** @param firstRows how many rows the first step takes. The steps then grow, so a reader that stops early has wasted little */
+    RangeCursor(Trace trace, PositionRange range, int firstRows, BitSet columns, WorkContext work) {
+        this.trace = trace;
+        this.columns = columns;
+        this.work = work;
+        order = trace.shape().order();
+        buffer = new BlockBuffer(work);
+        start = EncodedKeys.of(range.start());
+        end = range.upperBound().map(EncodedKeys::of).orElse(null);
+        stepRows = Math.min(firstRows, work.sizes().batchRows());
+    }
+
+    @Override
+    public WeightedBatch next() {
+        WeightedBatch rows = ready.next();
+        if (rows != null) {
+            return rows;
+        }
+        if (start == null) {
+            return null;
+        }
+        work.check();
+        rows = sum(new FoundRows(trace.shape(), find(), null)); buffer.clear();
+        int batchRows = work.sizes().batchRows();
+        stepRows = Math.min(GROWTH * stepRows, batchRows);
+        if (rows.size() <= batchRows) {
+            return rows;
+        }
+        ready = BatchCursor.of(rows, Math.ceilDiv(rows.size(), Math.ceilDiv(rows.size(), batchRows)));
+        return ready.next();
+    }
+
+    private List<FoundRows.Piece> find() {
+        
+        var pieces = new ArrayList<FoundRows.Piece>();
+        long stored = trace.storedRows();
+        EncodedKeys bound = end;
+        int beyondBound = 0;
+        for (int place = 0; place < trace.runs().size(); place++) { Run run = trace.runs().get(place);
+            if (run.mayOverlap(start, bound)) {
+                // Shares leave some slack, so that the sum seldom has to be cut in two.
+                long share = run.rows() == stored ? stepRows : Math.max(stepRows / 4 + 1, 15L * stepRows * run.rows() / stored / 16);
+                int before = pieces.size();
+                EncodedKeys stop = take(place, (int) share, bound, pieces);
+                bound = stop == null ? bound : stop;
+                beyondBound = stop == null ? beyondBound : before;
+            }
+        }
+        for (int index = beyondBound - 1; index >= 0; index--) {
+            FoundRows.Piece piece = pieces.get(index);
+            int until = piece.block().ceiling(order, piece.from(), piece.until(), bound, scratch);
+            if (until == piece.from()) {
+                pieces.remove(index);
+            } else {
+                pieces.set(index, new FoundRows.Piece(piece.run(), piece.block(), piece.from(), until));
+            }
+        }
+        start = bound == null || bound.equals(end) ? null : bound;
+        return pieces;
+    }
+
+    /** Takes up to so many of a run's rows before a bound. If it has more there, returns the position of the next. */
+    private EncodedKeys take(int place, int most, EncodedKeys bound, List<FoundRows.Piece> pieces) { Run run = trace.runs().get(place);
+        int first = run.blockOf(order, start);
+        int last = bound == null ? run.blockCount() - 1 : run.blockOf(order, bound);
+        int left = most;
+        long bytes = 0;
+        for (int index = first; index <= last; index++) {
+            RunBlock block = run.block(index, buffer);
+            int from = index == first ? block.ceiling(order, 0, block.rows(), start, scratch) : 0;
+            int until = index < last || bound == null ? block.rows() : block.ceiling(order, from, block.rows(), bound, scratch);
+            int count = Math.min(until - from, bytes >= BlockBuffer.STEP_BYTES ? 0 : Math.min(left, block.rowsOfStep()));
+            if (count > 0) {
+                pieces.add(new FoundRows.Piece(place, block, from, from + count));
+            }
+            if (from + count < until) {
+                return EncodedKeys.of(order.position(block.columns(), from + count));
+            }
+            left -= count;
+            bytes += block.bytesOf(count);
+        }
+        return null;
+    }
+
+    private WeightedBatch sum(FoundRows found) {
+        if (found.size() == 0) {
+            return WeightedBatch.EMPTY;
+        }
+        buffer.charge(found.bytes(columns));
+        work.countRead(found.size());
+        if (found.areOfOneRun()) {
+            return found.decode(columns);
+        }
+        int width = mergeWidth(trace.shape());
+        return found.sum(found.refine(found.rank(width), width), columns).rows();
+    }
+
+    /** The leading keys, which are cheap to sort by. */
+    private static int mergeWidth(BatchShape shape) {
+        List<RowOrder.Part> parts = shape.order().parts();
+        int width = 0;
+        while (width < parts.size() && parts.get(width) instanceof RowOrder.Key) {
+            width++;
+        }
+        return width;
+    }
+}

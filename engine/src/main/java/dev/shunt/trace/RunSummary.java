@@ -1,0 +1,12 @@
+package dev.shunt.trace;
+
+/**
+ * What must be kept beside the bytes of a {@link PackedRun}. Those end in its index, which has the checksums of all the others.
+ *
+ * @param retractions how many of the rows have a negative weight
+ */
+public record RunSummary(long rows, long retractions, long bytes, int indexBytes, int indexChecksum) {
+    Extent index() {
+        return new Extent(bytes - indexBytes, indexBytes, indexChecksum);
+    }
+}

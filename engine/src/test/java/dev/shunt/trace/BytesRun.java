@@ -1,0 +1,39 @@
+package dev.shunt.trace;
+
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkFailure;
+
+/** A packed run in an array, which a test may damage. */
+final class BytesRun extends PackedRun {
+    final byte[] bytes;
+    long bytesRead;
+
+    private BytesRun(RunSummary summary, byte[] bytes) {
+        super(summary);
+        this.bytes = bytes;
+    }
+
+    static BytesRun of(Run run) {
+        var out = new ByteWriter();
+        RunSummary summary = run.writeTo(out::writeBytes);
+        return new BytesRun(summary, out.toByteArray());
+    }
+
+    static Trace packed(Trace trace) {
+        return new Trace(trace.shape(), trace.runs().stream().<Run>map(BytesRun::of).toList());
+    }
+
+    @Override
+    protected void read(long offset, byte[] into, int at, int length) {
+        System.arraycopy(bytes, (int) offset, into, at, length);
+        bytesRead += length;
+    }
+
+    @Override
+    protected void willRead(long[] offsets, int[] lengths, int count) {}
+
+    @Override
+    protected WorkFailure damage(long offset) {
+        return new WorkFailure.DamagedFile("an array", "it fails its checksum at " + offset);
+    }
+}
