@@ -1,10 +1,8 @@
 package dev.shunt.batch;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * A stream of batches, for one thread at a time. Each call does a bounded piece of work, so its driver pauses an operator by not

@@ -4,7 +4,6 @@ import dev.shunt.dataflow.Partitioner;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -94,7 +93,9 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
 
     /** Sorts the rows, combines those of one position, and leaves out the ones that then add nothing. Later rows are newer. */
     public WeightedBatch consolidate(WeightedBatch rows) {
-        return rows.size() == 0 ? rows : combine(rows, RowSorter.rank(rows, order)).rows();
+        return rows.size() == 0
+                ? rows
+                : combine(rows, RowSorter.rank(rows, order)).rows();
     }
 
     /**
@@ -156,7 +157,9 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
 
     /** Consolidated rows as a reader sees them, once nothing older lies under them. */
     public WeightedBatch withoutTombstones(WeightedBatch rows) {
-        return combine instanceof Combine.KeepLatest && rows.hasNegativeWeight() ? rows.whereWeight(weight -> weight > 0) : rows;
+        return combine instanceof Combine.KeepLatest && rows.hasNegativeWeight()
+                ? rows.whereWeight(weight -> weight > 0)
+                : rows;
     }
 
     /** Each shard's rows, in their order, or null where it gets none. */

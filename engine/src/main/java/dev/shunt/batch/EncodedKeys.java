@@ -37,10 +37,4 @@ public record EncodedKeys(byte[] bytes, int[] starts) {
         int otherFrom = others.starts[other];
         return Arrays.compareUnsigned(bytes, from, from + length, others.bytes, otherFrom, otherFrom + length);
     }
-
-    /** Eight bytes of a key from an offset on, as a signed number. Keys that agree before the offset are ordered by it, or tie. */
-    public long word(int key, int offset) {
-        int end = starts[key + 1];
-        return Positions.leadingBytes(bytes, Math.min(end, starts[key] + offset), end) ^ Long.MIN_VALUE;
-    }
 }

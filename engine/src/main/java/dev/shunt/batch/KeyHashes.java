@@ -40,7 +40,8 @@ public final class KeyHashes {
         long[] values = longs.values();
         boolean numeric = longs.form().kind() == LongForm.Kind.NUMERIC;
         for (int row = 0; row < hashes.length; row++) {
-            hashes[row] = mix(hashes[row], longs.isNull(row) ? OF_NULL : numeric ? withoutZeros(values[row]) : values[row]);
+            hashes[row] =
+                    mix(hashes[row], longs.isNull(row) ? OF_NULL : numeric ? withoutZeros(values[row]) : values[row]);
         }
     }
 

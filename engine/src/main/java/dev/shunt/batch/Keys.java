@@ -54,7 +54,11 @@ public final class Keys {
         }
         Vector[] columns = columnsOf(order, width, rows);
         int count = starts.length - 1;
-        return new Keys(order.ofKeys(width), count == rows.size() ? new WeightedBatch(columns, null, count) : pick(columns, starts, count), starts, keyOfRow);
+        return new Keys(
+                order.ofKeys(width),
+                count == rows.size() ? new WeightedBatch(columns, null, count) : pick(columns, starts, count),
+                starts,
+                keyOfRow);
     }
 
     private static WeightedBatch pick(Vector[] columns, int[] rows, int count) {

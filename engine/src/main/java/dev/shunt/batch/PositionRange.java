@@ -1,11 +1,11 @@
 package dev.shunt.batch;
 
-import java.util.Optional;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The {@linkplain RowOrder positions} that start with a prefix, and lie between two bounds.

@@ -141,7 +141,8 @@ public record RowOrder(List<Part> parts) {
         for (int part = firstPart; part < width && result == 0; part++) {
             Part each = parts.get(part);
             if (!(each instanceof Width)) {
-                result = ValueOrder.compare(each, left.columns()[each.column()], leftRow, right.columns()[each.column()], rightRow);
+                result = ValueOrder.compare(
+                        each, left.columns()[each.column()], leftRow, right.columns()[each.column()], rightRow);
             }
         }
         return result;

@@ -191,7 +191,8 @@ final class RowSorter {
             return -1;
         }
         var values = new RowSorter(
-                new WeightedBatch(new Vector[] {new Vector.Coded(distinct.dictionary(), Vectors.ascending(count))}, null, count),
+                new WeightedBatch(
+                        new Vector[] {new Vector.Coded(distinct.dictionary(), Vectors.ascending(count))}, null, count),
                 new RowOrder(List.of(new RowOrder.Key(0, key.descending(), key.nullsFirst()))));
         if (count <= FEW) {
             values.sortByComparing(0, count, 0);
@@ -252,7 +253,9 @@ final class RowSorter {
             int row = order[next];
             int place = next;
             int result = 1;
-            for (; place > from && (result = by.compare(part, parts.size(), rows, order[place - 1], rows, row)) > 0; place--) {
+            for (;
+                    place > from && (result = by.compare(part, parts.size(), rows, order[place - 1], rows, row)) > 0;
+                    place--) {
                 order[place] = order[place - 1];
                 repeats[place] = repeats[place - 1];
             }

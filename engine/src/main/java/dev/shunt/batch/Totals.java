@@ -38,8 +38,10 @@ public final class Totals {
 
     /** Null if no one scale holds them all. */
     private static Vector.Longs toLongs(Vector amounts, int size) {
-        if (!(amounts instanceof Vector.Coded)) { return Vectors.longsOf(amounts); }
-var builder = VectorBuilder.ofAmounts(size);
+        if (!(amounts instanceof Vector.Coded)) {
+            return Vectors.longsOf(amounts);
+        }
+        var builder = VectorBuilder.ofAmounts(size);
         builder.add(amounts, 0, size);
         Vector built = builder.build();
         if (built instanceof Vector.Longs longs) {
@@ -50,10 +52,11 @@ var builder = VectorBuilder.ofAmounts(size);
 
     /** The sum of the first {@code size} amounts for each rank. */
     static Vector sum(Vector amounts, int size, Ranks ranks) {
-int[] targets = ranks.ofRow();
-int count = ranks.count();
+        int[] targets = ranks.ofRow();
+        int count = ranks.count();
         Vector.Longs longs = toLongs(amounts, size);
-if (longs != null) { var sums = new long[count];
+        if (longs != null) {
+            var sums = new long[count];
             long overflows = 0;
             for (int row = 0; row < size; row++) {
                 long before = sums[targets[row]];

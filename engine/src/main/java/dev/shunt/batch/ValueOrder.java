@@ -15,9 +15,13 @@ final class ValueOrder {
             boolean leftIsNull = left.isNull(leftRow);
             boolean rightIsNull = right.isNull(rightRow);
             if (leftIsNull || rightIsNull) {
-                return key.nullsFirst() ? Boolean.compare(rightIsNull, leftIsNull) : Boolean.compare(leftIsNull, rightIsNull);
+                return key.nullsFirst()
+                        ? Boolean.compare(rightIsNull, leftIsNull)
+                        : Boolean.compare(leftIsNull, rightIsNull);
             }
-            return key.descending() ? -compareKeys(left, leftRow, right, rightRow) : compareKeys(left, leftRow, right, rightRow);
+            return key.descending()
+                    ? -compareKeys(left, leftRow, right, rightRow)
+                    : compareKeys(left, leftRow, right, rightRow);
         }
         if (isPlainlySame(left, leftRow, right, rightRow)) {
             return 0;
@@ -30,7 +34,8 @@ final class ValueOrder {
     }
 
     static boolean equal(RowOrder.Part part, Vector values, int first, int second) {
-        if (values instanceof Vector.Longs || (values instanceof Vector.Coded coded && coded.get(first) instanceof String)) {
+        if (values instanceof Vector.Longs
+                || (values instanceof Vector.Coded coded && coded.get(first) instanceof String)) {
             return isPlainlySame(values, first, values, second);
         }
         return compare(part, values, first, values, second) == 0;
@@ -56,7 +61,9 @@ final class ValueOrder {
                     : one.form() == other.form() && one.values()[leftRow] == other.values()[rightRow];
         }
         if (left instanceof Vector.Coded one && right instanceof Vector.Coded other) {
-            return one.get(leftRow) instanceof String text ? text.equals(other.get(rightRow)) : one.isNull(leftRow) && other.isNull(rightRow);
+            return one.get(leftRow) instanceof String text
+                    ? text.equals(other.get(rightRow))
+                    : one.isNull(leftRow) && other.isNull(rightRow);
         }
         return false;
     }
@@ -67,7 +74,9 @@ final class ValueOrder {
         if (one != null && other != null && one.form() == other.form()) {
             return Long.compare(one.values()[leftRow], other.values()[rightRow]);
         }
-        if (one == null && left.get(leftRow) instanceof String text && right.get(rightRow) instanceof String otherText) {
+        if (one == null
+                && left.get(leftRow) instanceof String text
+                && right.get(rightRow) instanceof String otherText) {
             return text.equals(otherText) ? 0 : Values.compare(text, otherText);
         }
         var both = new ByteWriter(32);

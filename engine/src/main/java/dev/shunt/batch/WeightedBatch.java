@@ -1,15 +1,13 @@
 package dev.shunt.batch;
 
-import dev.shunt.value.vector.SortedColumns;
-import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Columns;
 import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.SortedColumns;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.vector.Vectors;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -39,7 +37,7 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
     /** The rows of a block, from one up to another. */
     public static WeightedBatch unpack(PackedColumns block, int from, int until) {
         int[] rows = from == 0 ? null : IntStream.range(from, until).toArray();
-return unpack(block, rows, until - from, _ -> true);
+        return unpack(block, rows, until - from, _ -> true);
     }
 
     /** The wanted columns of the first {@code count} of these rows of a block. */
@@ -85,7 +83,9 @@ return unpack(block, rows, until - from, _ -> true);
     }
 
     public WeightedBatch slice(int from, int until) {
- if (until - from == size) { return this; }
+        if (until - from == size) {
+            return this;
+        }
         return new WeightedBatch(
                 map(column -> Vectors.slice(column, from, until)),
                 Arrays.copyOfRange(weights, from, until),

@@ -27,7 +27,13 @@ final class BlockBuffer {
     }
 
     /** Ends a step. A cursor that is abandoned between steps thus holds no memory. */
-void clear() { bytes = null; used = 0; needed = 0; charged = 0; memory.close(); }
+    void clear() {
+        bytes = null;
+        used = 0;
+        needed = 0;
+        charged = 0;
+        memory.close();
+    }
 
     /** Returns where in the {@link #array} there is room for a block. */
     int allocate(int length) {
@@ -58,6 +64,4 @@ void clear() { bytes = null; used = 0; needed = 0; charged = 0; memory.close(); 
             charged = needed;
         }
     }
-
-    
 }

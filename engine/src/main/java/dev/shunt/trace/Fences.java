@@ -29,13 +29,22 @@ final class Fences {
         shared = differs < 0 ? fences.length(0) : differs;
         words = new long[blockCount];
         for (int block = 0; block < blockCount; block++) {
-            words[block] = fences.word(block, shared);
+            words[block] = word(fences, block);
         }
     }
 
-    byte[] first() { return fences.get(0); }
+    /** Keys within the run are ordered by their words, or tie. A key is cut off as a fence is. */
+    private long word(EncodedKeys keys, int key) {
+        int start = keys.starts()[key];
+        int length = Math.min(keys.length(key), MOST_BYTES);
+        return Positions.leadingBytes(keys.bytes(), start + Math.min(length, shared), start + length) ^ Long.MIN_VALUE;
+    }
 
-/** Whether every position that starts with a key is surely before the run's first. */
+    byte[] first() {
+        return fences.get(0);
+    }
+
+    /** Whether every position that starts with a key is surely before the run's first. */
     boolean isBefore(EncodedKeys keys, int key) {
         return keys.compareShared(key, fences, 0) < 0;
     }
@@ -53,7 +62,7 @@ final class Fences {
         if (isBefore(bound, 0)) {
             return 0;
         }
-        return isAfter(bound, 0) ? blockCount - 1 : breakTie(below(bound.word(0, shared)), bound, 0, firstPositions);
+        return isAfter(bound, 0) ? blockCount - 1 : breakTie(below(word(bound, 0)), bound, 0, firstPositions);
     }
 
     /**
@@ -65,7 +74,9 @@ final class Fences {
         int[] indexes = candidates.indexes;
         int all = candidates.count;
         int from = isBefore(keys, indexes[0]) ? Positions.first(1, all, place -> !isBefore(keys, indexes[place])) : 0;
-        int until = isAfter(keys, indexes[all - 1]) ? Positions.first(from, all - 1, place -> isAfter(keys, indexes[place])) : all;
+        int until = isAfter(keys, indexes[all - 1])
+                ? Positions.first(from, all - 1, place -> isAfter(keys, indexes[place]))
+                : all;
         int count = candidates.move(from, until, 0);
         candidates.count = count;
         if (count == 0) {
@@ -73,7 +84,7 @@ final class Fences {
         }
         var wanted = new long[count];
         for (int place = 0; place < count; place++) {
-            wanted[place] = keys.word(indexes[place], shared);
+            wanted[place] = word(keys, indexes[place]);
         }
         int[] blocks = candidates.blocks;
         searchInStep(wanted, blocks);
@@ -113,12 +124,16 @@ final class Fences {
 
     /** Searches the fences after a block that have a key's word. */
     private int breakTie(int below, EncodedKeys keys, int key, IntFunction<byte[]> firstPositions) {
-        long word = keys.word(key, shared);
+        long word = word(keys, key);
         int reach = 1;
         while (reach < blockCount - below && words[below + reach] == word) {
             reach *= 2;
         }
-        return Positions.first(below + 1, Math.min(blockCount, below + reach), block -> isAbove(block, keys, key, firstPositions)) - 1;
+        return Positions.first(
+                        below + 1,
+                        Math.min(blockCount, below + reach),
+                        block -> isAbove(block, keys, key, firstPositions))
+                - 1;
     }
 
     private boolean isAbove(int block, EncodedKeys keys, int key, IntFunction<byte[]> firstPositions) {
@@ -126,6 +141,7 @@ final class Fences {
         if (order != 0 || fences.length(block) > keys.length(key)) {
             return order >= 0;
         }
-        return fences.length(block) == MOST_BYTES && Arrays.compareUnsigned(firstPositions.apply(block), keys.get(key)) > 0;
+        return fences.length(block) == MOST_BYTES
+                && Arrays.compareUnsigned(firstPositions.apply(block), keys.get(key)) > 0;
     }
 }

@@ -22,7 +22,7 @@ final class FoundRows {
      *
      * @param run tells the runs of a trace apart
      */
- record Piece(int run, RunBlock block, int from, int until) {
+    record Piece(int run, RunBlock block, int from, int until) {
         int size() {
             return until - from;
         }
@@ -98,7 +98,8 @@ final class FoundRows {
     }
 
     private void copy(Piece piece, int column, VectorBuilder into) {
-        boolean unbroken = rows != null && piece.size() > 1 && rows[piece.until - 1] - rows[piece.from] == piece.size() - 1;
+        boolean unbroken =
+                rows != null && piece.size() > 1 && rows[piece.until - 1] - rows[piece.from] == piece.size() - 1;
         int from = unbroken ? rows[piece.from] : piece.from;
         piece.block.columns().copy(column, unbroken ? null : rows, from, from + piece.size(), into);
     }
@@ -116,7 +117,7 @@ final class FoundRows {
     }
 
     /** @param ranks by their whole positions */
-BatchShape.Combined sum(Ranks ranks, BitSet wanted) {
+    BatchShape.Combined sum(Ranks ranks, BitSet wanted) {
         WeightedBatch all = decode(wanted, shape.width() - shape.totals());
         BatchShape.Combined sum = shape.combine(all, ranks);
         if (sum.rows().size() < size && shape.combine() instanceof Combine.AddWeights) {
@@ -126,7 +127,10 @@ BatchShape.Combined sum(Ranks ranks, BitSet wanted) {
     }
 
     /** From ranks by the first {@code width} parts to ranks by all. The rows of a key that only one run has are in order already. */
-Ranks refine(Ranks keys, int width) { if (width == shape.order().parts().size()) { return keys; }
+    Ranks refine(Ranks keys, int width) {
+        if (width == shape.order().parts().size()) {
+            return keys;
+        }
         int[] keyOfRow = keys.ofRow();
         var starts = new int[keys.count() + 1];
         boolean[] contested = countKeys(keyOfRow, starts);
@@ -141,7 +145,8 @@ Ranks refine(Ranks keys, int width) { if (width == shape.order().parts().size())
             }
         }
         if (ties > 0) {
-            int[] amongTies = select(tied, ties).rank(shape.order().parts().size()).ofRow();
+            int[] amongTies =
+                    select(tied, ties).rank(shape.order().parts().size()).ofRow();
             var least = new int[keys.count()];
             Arrays.fill(least, Integer.MAX_VALUE);
             for (int tie = 0; tie < ties; tie++) {

@@ -1,8 +1,6 @@
 package dev.shunt.trace;
 
 import dev.shunt.batch.BatchCursor;
-import java.util.BitSet;
-import dev.shunt.work.WorkContext;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.KeyHashes;
@@ -12,7 +10,9 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
+import dev.shunt.work.WorkContext;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** A run that is one batch, as it was given. It is packed only if it lives until a checkpoint. */
 final class HeapRun extends Run {
@@ -41,7 +41,9 @@ final class HeapRun extends Run {
         for (int column = wanted.nextSetBit(0); column >= 0 && column < width; column = wanted.nextSetBit(column + 1)) {
             columns[column] = column < shape.width() ? batch.columns()[column] : Vectors.nulls(batch.size());
         }
-        BatchCursor batches = BatchCursor.of(new WeightedBatch(columns, batch.weights(), batch.size()), Math.min(work.sizes().batchRows(), whole().rowsOfStep()));
+        BatchCursor batches = BatchCursor.of(
+                new WeightedBatch(columns, batch.weights(), batch.size()),
+                Math.min(work.sizes().batchRows(), whole().rowsOfStep()));
         return () -> {
             WeightedBatch rows = batches.next();
             if (rows != null) {
@@ -71,17 +73,25 @@ final class HeapRun extends Run {
         return bytes;
     }
 
-    @Override public long heapBytes() { return bytes; }
+    @Override
+    public long heapBytes() {
+        return bytes;
+    }
 
-@Override public RunSummary writeTo(RunWriter.Output output) {
+    @Override
+    public RunSummary writeTo(RunWriter.Output output) {
         var writer = new RunWriter(shape, sizes, output);
         writer.add(batch);
         return writer.finish();
     }
 
-    @Override byte[] firstPosition() { return shape.order().position(batch, 0); }
+    @Override
+    byte[] firstPosition() {
+        return shape.order().position(batch, 0);
+    }
 
-@Override int blockCount() {
+    @Override
+    int blockCount() {
         return 1;
     }
 

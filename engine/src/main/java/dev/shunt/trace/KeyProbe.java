@@ -34,7 +34,8 @@ final class KeyProbe {
     /** The block that is being searched, and where its piece starts. */
     private RunBlock block;
 
-    private int blockIndex; private int runsSearched;
+    private int blockIndex;
+    private int runsSearched;
     private int startOfPiece;
     private long bytesOfRun;
     private int rowsOfStep;
@@ -48,12 +49,13 @@ final class KeyProbe {
         this.buffer = buffer;
         search = new KeySearch(trace.shape().order(), keys);
         candidates = new Candidates(keys, Math.min(mostRows, keys.size()));
-        newestSuffices = trace.shape().combine() instanceof Combine.KeepLatest && keys.width() == trace.shape().order().parts().size();
+        newestSuffices = trace.shape().combine() instanceof Combine.KeepLatest
+                && keys.width() == trace.shape().order().parts().size();
     }
 
     /** The rows of at most {@code mostRows} keys. It stops short at a key whose rows would be too many, which may be the first. */
     FoundRows find(int from, int until) {
-        
+
         cutShort.clear();
         pieces = new ArrayList<>();
         rows = new int[until - from];
@@ -75,7 +77,9 @@ final class KeyProbe {
                 run.narrow(trace.shape().order(), candidates);
                 search(run);
             }
-            count = newestSuffices && size > before && index + 1 < runs.size() ? withoutFound(wanted, count, before) : count;
+            count = newestSuffices && size > before && index + 1 < runs.size()
+                    ? withoutFound(wanted, count, before)
+                    : count;
             while (count > 0 && wanted[count - 1] >= untilKey) {
                 count--;
             }
@@ -110,7 +114,11 @@ final class KeyProbe {
             if (!take(run, candidates.indexes[place], candidates.blocks[place], first)) {
                 untilKey = candidates.indexes[place];
                 break;
-            } } leaveBlock(); runsSearched++; }
+            }
+        }
+        leaveBlock();
+        runsSearched++;
+    }
 
     /** Returns false if the run's rows, from {@code first} on, would be too many with this key's. */
     private boolean take(Run run, int key, int firstBlock, int first) {

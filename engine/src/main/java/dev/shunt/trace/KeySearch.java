@@ -1,6 +1,5 @@
 package dev.shunt.trace;
 
-import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.value.ByteWriter;

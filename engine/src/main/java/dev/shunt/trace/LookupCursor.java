@@ -62,7 +62,7 @@ final class LookupCursor implements KeyedCursor {
     public WeightedBatch next() {
         if (given == ready.size()) {
             if (nextKey == keys.size()) {
-                
+
                 return null;
             }
             work.check();
@@ -100,7 +100,7 @@ final class LookupCursor implements KeyedCursor {
             sum(found, first);
         }
         buffer.clear();
-if (nextKey == first || nextKey < probe.untilKey()) {
+        if (nextKey == first || nextKey < probe.untilKey()) {
             int firstRows = (int) Math.min(batchRows, 16L * SPARE_ROWS + 2L * limit);
             range = new RangeCursor(trace, PositionRange.within(keys.encoded().get(nextKey)), firstRows, columns, work);
             leftInRange = limit;
@@ -190,7 +190,7 @@ if (nextKey == first || nextKey < probe.untilKey()) {
             Arrays.fill(readyKeys, nextKey);
         }
         if (rows == null || leftInRange == 0) {
-            
+
             range = null;
             nextKey++;
         }

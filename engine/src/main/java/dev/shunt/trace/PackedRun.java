@@ -86,9 +86,13 @@ public abstract class PackedRun extends Run {
         return index;
     }
 
-    @Override byte[] firstPosition() { return index().fences.first(); }
+    @Override
+    byte[] firstPosition() {
+        return index().fences.first();
+    }
 
-@Override int blockCount() {
+    @Override
+    int blockCount() {
         return index().blockCount;
     }
 
@@ -127,7 +131,9 @@ public abstract class PackedRun extends Run {
 
     @Override
     boolean mayOverlap(EncodedKeys start, EncodedKeys end) {
-        return rows() > 0 && !index().fences.isAfter(start, 0) && (end == null || !index().fences.isBefore(end, 0));
+        return rows() > 0
+                && !index().fences.isAfter(start, 0)
+                && (end == null || !index().fences.isBefore(end, 0));
     }
 
     @Override
@@ -136,7 +142,8 @@ public abstract class PackedRun extends Run {
     }
 
     private IntFunction<byte[]> firstPositions(RowOrder order) {
-        return block -> order.position(new PackedColumns(readChecked(index().block(block)), 0, index().commonValues), 0);
+        return block ->
+                order.position(new PackedColumns(readChecked(index().block(block)), 0, index().commonValues), 0);
     }
 
     @Override
@@ -170,7 +177,9 @@ public abstract class PackedRun extends Run {
 
     private int filter(StoredFilter stored, Candidates candidates, int from, int until, int target) {
         BloomFilter filter = stored.get(this);
-        return filter == null ? candidates.move(from, until, target) : candidates.filter(filter, index().keyWidth, from, until, target);
+        return filter == null
+                ? candidates.move(from, until, target)
+                : candidates.filter(filter, index().keyWidth, from, until, target);
     }
 
     @Override
@@ -180,6 +189,7 @@ public abstract class PackedRun extends Run {
 
     private StoredFilter filterOf(int block) {
         List<StoredFilter> filters = index().filters;
-        return filters.get(Positions.first(0, filters.size(), each -> filters.get(each).untilBlock() > block));
+        return filters.get(
+                Positions.first(0, filters.size(), each -> filters.get(each).untilBlock() > block));
     }
 }

@@ -57,7 +57,8 @@ final class RangeCursor implements BatchCursor {
             return null;
         }
         work.check();
-        rows = sum(new FoundRows(trace.shape(), find(), null)); buffer.clear();
+        rows = sum(new FoundRows(trace.shape(), find(), null));
+        buffer.clear();
         int batchRows = work.sizes().batchRows();
         stepRows = Math.min(GROWTH * stepRows, batchRows);
         if (rows.size() <= batchRows) {
@@ -68,15 +69,18 @@ final class RangeCursor implements BatchCursor {
     }
 
     private List<FoundRows.Piece> find() {
-        
+
         var pieces = new ArrayList<FoundRows.Piece>();
         long stored = trace.storedRows();
         EncodedKeys bound = end;
         int beyondBound = 0;
-        for (int place = 0; place < trace.runs().size(); place++) { Run run = trace.runs().get(place);
+        for (int place = 0; place < trace.runs().size(); place++) {
+            Run run = trace.runs().get(place);
             if (run.mayOverlap(start, bound)) {
                 // Shares leave some slack, so that the sum seldom has to be cut in two.
-                long share = run.rows() == stored ? stepRows : Math.max(stepRows / 4 + 1, 15L * stepRows * run.rows() / stored / 16);
+                long share = run.rows() == stored
+                        ? stepRows
+                        : Math.max(stepRows / 4 + 1, 15L * stepRows * run.rows() / stored / 16);
                 int before = pieces.size();
                 EncodedKeys stop = take(place, (int) share, bound, pieces);
                 bound = stop == null ? bound : stop;
@@ -97,7 +101,8 @@ final class RangeCursor implements BatchCursor {
     }
 
     /** Takes up to so many of a run's rows before a bound. If it has more there, returns the position of the next. */
-    private EncodedKeys take(int place, int most, EncodedKeys bound, List<FoundRows.Piece> pieces) { Run run = trace.runs().get(place);
+    private EncodedKeys take(int place, int most, EncodedKeys bound, List<FoundRows.Piece> pieces) {
+        Run run = trace.runs().get(place);
         int first = run.blockOf(order, start);
         int last = bound == null ? run.blockCount() - 1 : run.blockOf(order, bound);
         int left = most;
@@ -105,8 +110,11 @@ final class RangeCursor implements BatchCursor {
         for (int index = first; index <= last; index++) {
             RunBlock block = run.block(index, buffer);
             int from = index == first ? block.ceiling(order, 0, block.rows(), start, scratch) : 0;
-            int until = index < last || bound == null ? block.rows() : block.ceiling(order, from, block.rows(), bound, scratch);
-            int count = Math.min(until - from, bytes >= BlockBuffer.STEP_BYTES ? 0 : Math.min(left, block.rowsOfStep()));
+            int until = index < last || bound == null
+                    ? block.rows()
+                    : block.ceiling(order, from, block.rows(), bound, scratch);
+            int count =
+                    Math.min(until - from, bytes >= BlockBuffer.STEP_BYTES ? 0 : Math.min(left, block.rowsOfStep()));
             if (count > 0) {
                 pieces.add(new FoundRows.Piece(place, block, from, from + count));
             }

@@ -75,7 +75,8 @@ final class RangeSplitter {
         if (row < until) {
             buffer.clear();
             int index = Positions.first(0, run.blockCount(), block -> run.rowsBefore(block + 1) > row);
-            order.writeLeading(keyWidth, run.block(index, buffer).columns(), (int) (row - run.rowsBefore(index)), scratch);
+            order.writeLeading(
+                    keyWidth, run.block(index, buffer).columns(), (int) (row - run.rowsBefore(index)), scratch);
             samples.add(new Sample(scratch.toByteArray(), run, row, until));
         }
     }

@@ -17,7 +17,8 @@ public abstract class Run {
 
     /** @param batches consolidated rows, in order */
     public static Run onHeap(BatchShape shape, List<WeightedBatch> batches, WorkContext work) {
-        var run = new HeapRun(shape, batches.isEmpty() ? WeightedBatch.EMPTY : shape.concatenate(batches), work.sizes());
+        var run =
+                new HeapRun(shape, batches.isEmpty() ? WeightedBatch.EMPTY : shape.concatenate(batches), work.sizes());
         work.countWritten(run.rows());
         return run;
     }
@@ -31,9 +32,11 @@ public abstract class Run {
     public abstract long bytes();
 
     /** What its rows take of the heap. */
-    public long heapBytes() { return 0; }
+    public long heapBytes() {
+        return 0;
+    }
 
-/** Writes it in the form that a {@link PackedRun} reads. */
+    /** Writes it in the form that a {@link PackedRun} reads. */
     public abstract RunSummary writeTo(RunWriter.Output output);
 
     /** How many rows were read only to find that newer runs retract this one's. Merging it with those would have saved that. */
@@ -46,9 +49,9 @@ public abstract class Run {
     }
 
     /** Its first position, of which a long one may be cut short. It must have rows. */
-abstract byte[] firstPosition();
+    abstract byte[] firstPosition();
 
-abstract int blockCount();
+    abstract int blockCount();
 
     /** The rows of all blocks before this one, which may be one past the last. */
     abstract long rowsBefore(int block);
@@ -60,9 +63,9 @@ abstract int blockCount();
     void prefetch(int[] blocks, int from, int until) {}
 
     /** Notes that a block was read for keys that it does not have. */
-void countMiss(int block) {}
+    void countMiss(int block) {}
 
-/** False if it surely has no position from one bound up to another, which is null if there is none. */
+    /** False if it surely has no position from one bound up to another, which is null if there is none. */
     boolean mayOverlap(EncodedKeys start, EncodedKeys end) {
         return rows() > 0;
     }

@@ -13,10 +13,14 @@ import dev.shunt.value.vector.SortedColumns;
  */
 record RunBlock(Run run, SortedColumns columns, int rows, int width, long bytes) {
     /** About what so many of its rows take. */
-    long bytesOf(int count) { return bytes * count / rows; }
+    long bytesOf(int count) {
+        return bytes * count / rows;
+    }
 
     /** About how many of its rows a step can take. */
-    int rowsOfStep() { return Math.clamp((long) BlockBuffer.STEP_BYTES * rows / bytes, 1, Integer.MAX_VALUE); }
+    int rowsOfStep() {
+        return Math.clamp((long) BlockBuffer.STEP_BYTES * rows / bytes, 1, Integer.MAX_VALUE);
+    }
 
     /** The first of some rows whose position is not less than a bound, or else {@code until}. It is most often at either end. */
     int ceiling(RowOrder order, int from, int until, EncodedKeys bound, ByteWriter scratch) {

@@ -2,7 +2,6 @@ package dev.shunt.trace;
 
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.EncodedKeys;
-import dev.shunt.batch.RowOrder;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;

@@ -93,7 +93,8 @@ public final class RunWriter {
 
     private void writeBlock(WeightedBatch batch, int from, int until) {
         int fenceLength = encodeFence(batch, from);
-        // After a fence that was cut short, a key may be looked for from the block before, so both need the same filter.
+        // After a fence that was cut short, a key may be looked for from the block before, so both need the same
+        // filter.
         if (unfilteredBlocks >= Math.min(BLOCKS_PER_FILTER, sizes.blockRows()) && fenceLength < Fences.MOST_BYTES) {
             writeFilter();
         }

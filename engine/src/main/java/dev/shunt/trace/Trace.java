@@ -1,6 +1,5 @@
 package dev.shunt.trace;
 
-import java.util.Iterator;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.KeyedCursor;
@@ -11,6 +10,7 @@ import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -24,16 +24,16 @@ import java.util.List;
 public record Trace(BatchShape shape, List<Run> runs) {
     private static final int FIRST_ROWS_OF_RANGE = 32;
 
-public static Trace empty(BatchShape shape) {
+    public static Trace empty(BatchShape shape) {
         return new Trace(shape, List.of());
     }
 
     /** With these rows added, as one run on the heap. They may be in any order, and later ones are newer. */
     public Trace insert(WeightedBatch rows, WorkContext work) {
         return insertConsolidated(shape.consolidate(rows), work);
-}
+    }
 
-/** The same for rows that are already consolidated. It shares their arrays. */
+    /** The same for rows that are already consolidated. It shares their arrays. */
     public Trace insertConsolidated(WeightedBatch rows, WorkContext work) {
         return rows.size() == 0 ? this : attach(Run.onHeap(shape, List.of(rows), work));
     }
@@ -68,9 +68,9 @@ public static Trace empty(BatchShape shape) {
     /** Like {@link #lookup}, but each key's rows end with its {@code limit}-th of positive weight. It does not read the rest. */
     public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
         return new LookupCursor(this, keys, limit, columns, work);
-}
+    }
 
-/** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
+    /** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
     public BatchCursor scan(PositionRange range, BitSet columns, WorkContext work) {
         return withoutTombstones(sum(range, columns, work));
     }
@@ -80,7 +80,9 @@ public static Trace empty(BatchShape shape) {
      * parts stay together, and the bounds are such keys, so they also cut any other trace that has the same key.
      */
     public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
-        return storedRows() <= rows ? List.of(range) : new RangeSplitter(this, keyWidth, work).split(range, Math.max(1, rows));
+        return storedRows() <= rows
+                ? List.of(range)
+                : new RangeSplitter(this, keyWidth, work).split(range, Math.max(1, rows));
     }
 
     /** With a run that was built elsewhere, as by a backfill. */
@@ -144,11 +146,21 @@ public static Trace empty(BatchShape shape) {
     }
 
     /** Up to 96 leading bytes of some stored row's position, or null if there is none. That row may have been retracted. */
-public byte[] anyPosition() { return runs.stream().filter(run -> run.rows() > 0).findFirst().map(Run::firstPosition).orElse(null); }
+    public byte[] anyPosition() {
+        return runs.stream()
+                .filter(run -> run.rows() > 0)
+                .findFirst()
+                .map(Run::firstPosition)
+                .orElse(null);
+    }
 
-/** The rows in its runs, some of which may cancel. */
+    /** The rows in its runs, some of which may cancel. */
     public long storedRows() {
-        long rows = 0; for (Run run : runs) { rows += run.rows(); } return rows;
+        long rows = 0;
+        for (Run run : runs) {
+            rows += run.rows();
+        }
+        return rows;
     }
 
     /**

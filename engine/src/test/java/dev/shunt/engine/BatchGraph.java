@@ -25,7 +25,6 @@ import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.RunStore;
-import dev.shunt.trace.RunWriter;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -254,8 +253,7 @@ final class BatchGraph {
         return due.isEmpty()
                 ? trace
                 : merged(trace.replace(
-                        due,
-                        Run.onHeap(trace.shape(), trace.merge(due, work).toList(), work)));
+                        due, Run.onHeap(trace.shape(), trace.merge(due, work).toList(), work)));
     }
 
     private <T> List<T> onEachShard(Function<Integer, T> make) {

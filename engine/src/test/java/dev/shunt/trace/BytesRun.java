@@ -20,7 +20,8 @@ final class BytesRun extends PackedRun {
     }
 
     static Trace packed(Trace trace) {
-        return new Trace(trace.shape(), trace.runs().stream().<Run>map(BytesRun::of).toList());
+        return new Trace(
+                trace.shape(), trace.runs().stream().<Run>map(BytesRun::of).toList());
     }
 
     @Override

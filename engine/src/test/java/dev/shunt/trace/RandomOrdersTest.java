@@ -65,7 +65,10 @@ class RandomOrdersTest {
         for (int step = 0; step < 7; step++) {
             write();
             if (!trace.runs().isEmpty() && random.nextInt(3) > 0) {
-                List<Run> newest = trace.runs().subList(Math.max(0, trace.runs().size() - random.nextInt(1, 3)), trace.runs().size());
+                List<Run> newest = trace.runs()
+                        .subList(
+                                Math.max(0, trace.runs().size() - random.nextInt(1, 3)),
+                                trace.runs().size());
                 Run merged = Run.onHeap(trace.shape(), trace.merge(newest, work).toList(), work);
                 trace = trace.replace(newest, BytesRun.of(BytesRun.of(merged)));
             }
@@ -97,7 +100,8 @@ class RandomOrdersTest {
             case 3 -> number < 2 ? Long.MAX_VALUE + number : number * 0x9E3779B97F4A7C15L;
             case 4 -> number == 1 ? null : BigDecimal.valueOf(number - 3L, 1).setScale(1 + random.nextInt(2));
             case 5 -> BigDecimal.valueOf(10L * number).setScale(random.nextInt(40) == 0 ? 25 : 2);
-            case 6 -> number == 1 ? null : "k\1é\0".substring(0, number % 5) + "z".repeat(number / 5 % 20) + number / 100;
+            case 6 ->
+                number == 1 ? null : "k\1é\0".substring(0, number % 5) + "z".repeat(number / 5 % 20) + number / 100;
             case 7 -> "p".repeat(Fences.MOST_BYTES - 4 + number % 8) + number;
             case 8 -> random.nextInt(30) == 0 ? -0.0 : number / 4.0 - 1;
             case 9 -> new Timestamp(1_000_000L * number);
@@ -109,7 +113,9 @@ class RandomOrdersTest {
         int old = random.nextInt(4);
         return Stream.generate(() -> !given.isEmpty() && random.nextInt(3) < old
                         ? new Weighted(given.get(random.nextInt(given.size())).row(), -1)
-                        : Weighted.of(1, IntStream.range(0, WIDTH).mapToObj(this::value).toArray()))
+                        : Weighted.of(
+                                1,
+                                IntStream.range(0, WIDTH).mapToObj(this::value).toArray()))
                 .limit(1 + random.nextInt(1 + (mostRows >> random.nextInt(4))))
                 .toList();
     }
@@ -118,7 +124,10 @@ class RandomOrdersTest {
     private void write() {
         List<Weighted> rows = model.isEmpty() || random.nextInt(4) > 0
                 ? rows()
-                : model.values().stream().limit(1 + model.size() / 2).map(row -> new Weighted(row.row(), -row.weight())).toList();
+                : model.values().stream()
+                        .limit(1 + model.size() / 2)
+                        .map(row -> new Weighted(row.row(), -row.weight()))
+                        .toList();
         WeightedBatch batch = Batches.of(rows);
         trace = trace.insert(batch, work);
         given.addAll(rows);
@@ -145,17 +154,22 @@ class RandomOrdersTest {
             assertThat(rows).isEqualTo(projected(expected, columns));
             all.addAll(rows);
             if (!expected.isEmpty()) {
-                assertThat(key(Batches.of(List.of(expected.getFirst())), 0, width)).isNotEqualTo(lastKey);
+                assertThat(key(Batches.of(List.of(expected.getFirst())), 0, width))
+                        .isNotEqualTo(lastKey);
                 lastKey = key(Batches.of(List.of(expected.getLast())), 0, width);
             }
         }
-        assertThat(all).isEqualTo(Batches.rows(trace.scan(PositionRange.ALL, columns, work))).hasSize(model.size());
+        assertThat(all)
+                .isEqualTo(Batches.rows(trace.scan(PositionRange.ALL, columns, work)))
+                .hasSize(model.size());
     }
 
     private void checkLookup(int limit) {
         BitSet columns = someColumns();
         Keys keys = keys(Batches.of(rows()), random.nextInt(order.parts().size() + 1));
-        List<List<Weighted>> found = Stream.<List<Weighted>>generate(ArrayList::new).limit(keys.size()).toList();
+        List<List<Weighted>> found = Stream.<List<Weighted>>generate(ArrayList::new)
+                .limit(keys.size())
+                .toList();
         KeyedCursor cursor = trace.lookupFirst(keys, limit, columns, work);
         int open = 0;
         for (WeightedBatch batch = cursor.next(); batch != null; batch = cursor.next()) {
@@ -188,7 +202,9 @@ class RandomOrdersTest {
             assertThat(keys.encoded().get(keys.keyOfRow()[row])).isEqualTo(key(rows, row, width));
         }
         for (int key = 1; key < keys.size(); key++) {
-            assertThat(Arrays.compareUnsigned(keys.encoded().get(key - 1), keys.encoded().get(key))).isNegative();
+            assertThat(Arrays.compareUnsigned(
+                            keys.encoded().get(key - 1), keys.encoded().get(key)))
+                    .isNegative();
         }
         return random.nextBoolean() ? keys : keys.withoutNulls();
     }
@@ -212,7 +228,12 @@ class RandomOrdersTest {
 
     private static List<Weighted> projected(List<Weighted> rows, BitSet columns) {
         return rows.stream()
-                .map(each -> Weighted.of(each.weight(), IntStream.range(0, WIDTH).mapToObj(column -> columns.get(column) ? each.row().get(column) : null).toArray()))
+                .map(each -> Weighted.of(
+                        each.weight(),
+                        IntStream.range(0, WIDTH)
+                                .mapToObj(column ->
+                                        columns.get(column) ? each.row().get(column) : null)
+                                .toArray()))
                 .toList();
     }
 }

@@ -1,14 +1,12 @@
 package dev.shunt.trace;
 
-import dev.shunt.batch.Keys;
-import dev.shunt.value.vector.Vector;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
+import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.Sizes;
@@ -17,6 +15,7 @@ import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,7 +159,9 @@ class TraceTest {
     }
 
     private Trace hugeRows() {
-        List<Weighted> rows = LongStream.range(0, 6).mapToObj(id -> Weighted.of(1, id, "x".repeat(2 << 20) + id)).toList();
+        List<Weighted> rows = LongStream.range(0, 6)
+                .mapToObj(id -> Weighted.of(1, id, "x".repeat(2 << 20) + id))
+                .toList();
         return BytesRun.packed(Trace.empty(TABLE).insert(Batches.of(rows), work));
     }
 
@@ -172,9 +174,11 @@ class TraceTest {
             Trace trace = BytesRun.packed(good);
             ((BytesRun) trace.runs().getFirst()).bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
 
-            assertThatThrownBy(trace.lookup(ids(0, 30), Batches.allColumns(), work)::toList).isInstanceOf(WorkFailure.DamagedFile.class);
+            assertThatThrownBy(trace.lookup(ids(0, 30), Batches.allColumns(), work)::toList)
+                    .isInstanceOf(WorkFailure.DamagedFile.class);
             try {
-                assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), work))).isEqualTo(expected);
+                assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), work)))
+                        .isEqualTo(expected);
             } catch (WorkFailure.DamagedFile _) {
                 // A scan reads all but the filters.
             }
@@ -183,10 +187,12 @@ class TraceTest {
 
     @Test
     void lookupsOfAbsentKeysSoonReadFewBlocks() {
-        WeightedBatch even = numbered(0, 200_000, 1).select(IntStream.range(0, 100_000).map(row -> 2 * row).toArray(), 100_000);
+        WeightedBatch even = numbered(0, 200_000, 1)
+                .select(IntStream.range(0, 100_000).map(row -> 2 * row).toArray(), 100_000);
         Trace trace = BytesRun.packed(Trace.empty(TABLE).insert(even, work));
         for (int id = 1; id < 200_000; id += 20) {
-            assertThat(trace.lookup(ids(id, id + 1), new BitSet(), work).toList()).isEmpty();
+            assertThat(trace.lookup(ids(id, id + 1), new BitSet(), work).toList())
+                    .isEmpty();
         }
 
         assertThat(((BytesRun) trace.runs().getFirst()).bytesRead / 10_000).isLessThan(100);
@@ -195,14 +201,17 @@ class TraceTest {
     @Test
     void theFirstRowOfAHotKeyCostsAFewRowsAndRetractedOnesAreHeldAgainstTheirRun() {
         var shape = new BatchShape(RowOrder.byKey(2), 2, 0, new Combine.AddWeights());
-        Trace trace = BytesRun.packed(Trace.empty(shape).insert(numbered(0, 9000, 1), work)).insert(numbered(0, 2, -1), work);
+        Trace trace = BytesRun.packed(Trace.empty(shape).insert(numbered(0, 9000, 1), work))
+                .insert(numbered(0, 2, -1), work);
         Keys all = Keys.of(new Vector[0], 1);
 
-        assertThat(Batches.rows(trace.lookupFirst(all, 1, Batches.allColumns(), work))).containsExactly(Weighted.of(1, 2L, "row 2"));
+        assertThat(Batches.rows(trace.lookupFirst(all, 1, Batches.allColumns(), work)))
+                .containsExactly(Weighted.of(1, 2L, "row 2"));
         assertThat(work.rowsRead()).isLessThan(10);
 
         Trace later = trace.insert(numbered(2, 3000, -1), work);
-        assertThat(Batches.rows(later.lookupFirst(all, 1, Batches.allColumns(), work))).containsExactly(Weighted.of(1, 3000L, "row 3000"));
+        assertThat(Batches.rows(later.lookupFirst(all, 1, Batches.allColumns(), work)))
+                .containsExactly(Weighted.of(1, 3000L, "row 3000"));
         assertThat(later.runs().getFirst().wastedReads()).isBetween(6000L, 6100L);
     }
 
@@ -214,7 +223,10 @@ class TraceTest {
                 .insert(Batches.of(List.of(Weighted.of(1, 2L, "row 2", 7L))), work);
 
         assertThat(Batches.rows(trace.lookup(ids(0, 3), Batches.allColumns(), work)))
-                .containsExactly(Weighted.of(1, 0L, "row 0", null), Weighted.of(1, 1L, "row 1", null), Weighted.of(1, 2L, "row 2", 7L))
+                .containsExactly(
+                        Weighted.of(1, 0L, "row 0", null),
+                        Weighted.of(1, 1L, "row 1", null),
+                        Weighted.of(1, 2L, "row 2", 7L))
                 .isEqualTo(Batches.rows(trace.merge(trace.runs(), work)));
     }
 

@@ -1,7 +1,5 @@
 package dev.shunt.trace.files;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,8 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class DiskFolder implements Folder {
     private final Path path;
     private final Map<String, OpenFile> open = new ConcurrentHashMap<>();
-private volatile boolean closed;
+    private volatile boolean closed;
 
     public DiskFolder(Path path) {
         this.path = path;
@@ -34,7 +34,9 @@ private volatile boolean closed;
     }
 
     @Override
-    public synchronized void close() { closed = true; open.keySet().forEach(this::forget);
+    public synchronized void close() {
+        closed = true;
+        open.keySet().forEach(this::forget);
     }
 
     @Override
@@ -46,7 +48,8 @@ private volatile boolean closed;
 
     @Override
     public Output create(String name) throws IOException {
-        forget(name); var stream = new FileOutputStream(path().resolve(name).toFile());
+        forget(name);
+        var stream = new FileOutputStream(path().resolve(name).toFile());
         return new Output() {
             @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {
@@ -110,12 +113,15 @@ private volatile boolean closed;
 
     @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(path().resolve(from), path().resolve(to), StandardCopyOption.ATOMIC_MOVE); forget(from); forget(to);
+        Files.move(path().resolve(from), path().resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        forget(from);
+        forget(to);
     }
 
     @Override
     public void delete(String name) throws IOException {
-        Files.deleteIfExists(path().resolve(name)); forget(name);
+        Files.deleteIfExists(path().resolve(name));
+        forget(name);
     }
 
     @Override

@@ -1,10 +1,9 @@
 package dev.shunt.trace.files;
 
-import dev.shunt.trace.RunSummary;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.codec.Codec;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunSummary;
 import dev.shunt.trace.RunWriter;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -15,8 +14,9 @@ import java.util.function.Function;
 public final class RunFileWriter {
     private final NewFile file;
     private final List<Function<RunFile, FileRun>> runs = new ArrayList<>();
-    
-    private RunWriter open; private WorkContext workOfRun;
+
+    private RunWriter open;
+    private WorkContext workOfRun;
 
     public RunFileWriter(NewFile file) {
         this.file = file;
@@ -25,15 +25,17 @@ public final class RunFileWriter {
     /** Takes a run as it is, from the heap or from another file. */
     public void copy(Run run) {
         end(run.writeTo(file::append));
-}
+    }
 
-public void begin(BatchShape shape, WorkContext work) {
-        open = new RunWriter(shape, work.sizes(), file::append); workOfRun = work;
+    public void begin(BatchShape shape, WorkContext work) {
+        open = new RunWriter(shape, work.sizes(), file::append);
+        workOfRun = work;
     }
 
     /** Consolidated rows, all of which come after those added since {@link #begin}. */
     public void add(WeightedBatch rows) {
-        open.add(rows); workOfRun.countWritten(rows.size());
+        open.add(rows);
+        workOfRun.countWritten(rows.size());
     }
 
     public void end() {
