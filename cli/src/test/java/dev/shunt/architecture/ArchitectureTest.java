@@ -46,7 +46,7 @@ class ArchitectureTest {
         assertThat(usersOf("io.netty")).containsOnly("transport", "console");
         assertThat(usersOf("org.eclipse.elk")).containsOnly("console");
         assertThat(usersOf("io.prometheus")).containsOnly("console");
-        assertThat(usersOf("org.rocksdb")).containsOnly("storage", "upgrade");
+        assertThat(usersOf("org.rocksdb")).containsOnly("upgrade");
         assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
         assertThat(usersOf("org.bouncycastle")).containsOnly("security");
         assertThat(usersOf("picocli")).containsOnly("cli");

@@ -126,7 +126,7 @@ class FormatsTest {
         SortedSet<String> lines = RecordShapes.of(
                 level,
                 Stream.concat(
-                                Stream.of("ledger.Entry", "ledger.Ledger$Saved", "storage.disk.CheckpointManifest"),
+                                Stream.of("ledger.Entry", "ledger.Ledger$Saved", "storage.checkpoint.Manifest"),
                                 POSITIONS.stream())
                         .map(FormatsTest::named));
         Object[] row = {

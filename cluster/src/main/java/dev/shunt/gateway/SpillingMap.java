@@ -2,74 +2,163 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.ScratchMap;
 import dev.shunt.replica.files.Scratch;
-import dev.shunt.storage.StorageException;
-import dev.shunt.storage.disk.ScratchDatabase;
+import dev.shunt.trace.files.CheckedFiles;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/** A tree in the heap while it is small, and then a RocksDB instance of its own. */
+/** A tree in the heap, which goes to a sorted file whenever it is full. Four files of one tier are merged into one of the next. */
 final class SpillingMap implements ScratchMap {
     private static final int ENTRY_OVERHEAD_BYTES = 72;
+    private static final int TREE_BYTES = 8 << 20;
+    private static final int FILES_EACH_TIER = 4;
 
-    private final Scratch.Place place;
+    /** It spares most lookups of new keys their reads, up to some millions of keys. */
+    private static final int FILTER_BYTES = 2 << 20;
+
+    private final Scratch scratch;
     private final LongConsumer memory;
-    private final NavigableMap<byte[], byte[]> small = new TreeMap<>(Arrays::compareUnsigned);
-    /** Null until the entries have moved there. */
-    private ScratchDatabase large;
+    private final NavigableMap<byte[], byte[]> recent = new TreeMap<>(Arrays::compareUnsigned);
 
+    /** The newest first. */
+    private final List<SortedFile> files = new ArrayList<>();
+
+    /** A Bloom filter of the keys in the files, or null while there are none. */
+    private long[] filter;
+
+    private long spills;
+    private long recentBytes;
     private long chargedBytes;
     private boolean closed;
 
     SpillingMap(Scratch scratch, LongConsumer memory) {
-        place = scratch.newPlace();
+        this.scratch = scratch;
         this.memory = memory;
     }
 
     @Override
     public synchronized void put(byte[] key, byte[] value) {
         checkOpen();
+        recent.put(key, value);
+        recentBytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
+        if (filter == null) {
+            charge((recentBytes < TREE_BYTES ? recentBytes : TREE_BYTES + FILTER_BYTES) - chargedBytes);
+        }
         try {
-            if (large != null) {
-                large.put(key, value);
-                return;
+            if (recentBytes >= TREE_BYTES) {
+                spill();
             }
-            small.put(key, value);
-            charge(key.length + value.length + ENTRY_OVERHEAD_BYTES);
-            if (chargedBytes >= ScratchDatabase.MEMORY_BYTES) {
-                large = new ScratchDatabase(place.path());
-                small.forEach(large::put);
-                small.clear();
-            }
-        } catch (StorageException e) {
+        } catch (IOException e) {
             throw Scratch.noRoom(e);
         }
+    }
+
+    private void spill() throws IOException {
+        filter = filter == null ? new long[FILTER_BYTES / Long.BYTES] : filter;
+        for (byte[] key : recent.keySet()) {
+            long hash = hash(key);
+            filter[wordOf(hash)] |= bitsOf(hash);
+        }
+        Iterator<Map.Entry<byte[], byte[]>> entries = recent.entrySet().iterator();
+        files.addFirst(new SortedFile(scratch, () -> entries.hasNext() ? entries.next() : null));
+        recent.clear();
+        recentBytes = 0;
+        for (long count = ++spills; count % FILES_EACH_TIER == 0; count /= FILES_EACH_TIER) {
+            SortedFile merged = merge(files.subList(0, FILES_EACH_TIER));
+            closeNewest(FILES_EACH_TIER);
+            files.addFirst(merged);
+        }
+    }
+
+    private SortedFile merge(List<SortedFile> newestFirst) throws IOException {
+        List<SortedFile.Entries> inputs =
+                newestFirst.stream().map(SortedFile::entries).toList();
+        var heads = new ArrayList<Map.Entry<byte[], byte[]>>();
+        for (SortedFile.Entries input : inputs) {
+            heads.add(input.next());
+        }
+        return new SortedFile(scratch, () -> {
+            Map.Entry<byte[], byte[]> least = null;
+            for (Map.Entry<byte[], byte[]> head : heads) {
+                least = lesser(least, head);
+            }
+            for (int input = 0; input < heads.size(); input++) {
+                if (heads.get(input) != null && Arrays.equals(heads.get(input).getKey(), least.getKey())) {
+                    heads.set(input, inputs.get(input).next());
+                }
+            }
+            return least;
+        });
+    }
+
+    /** Either may be null. Of equal keys it gives the newer. */
+    private static Map.Entry<byte[], byte[]> lesser(Map.Entry<byte[], byte[]> newer, Map.Entry<byte[], byte[]> older) {
+        return newer == null || (older != null && Arrays.compareUnsigned(older.getKey(), newer.getKey()) < 0)
+                ? older
+                : newer;
+    }
+
+    private static long hash(byte[] key) {
+        return HashCommon.murmurHash3((long) CheckedFiles.checksum(key, 0, key.length));
+    }
+
+    private int wordOf(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (filter.length - 1);
+    }
+
+    private static long bitsOf(long hash) {
+        return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
     }
 
     @Override
     public synchronized byte[] get(byte[] key) {
         checkOpen();
-        return large == null ? small.get(key) : large.get(key);
+        byte[] value = recent.get(key);
+        if (value != null || filter == null) {
+            return value;
+        }
+        long hash = hash(key);
+        Map.Entry<byte[], byte[]> found = (~filter[wordOf(hash)] & bitsOf(hash)) == 0 ? ceiling(key) : null;
+        return found != null && Arrays.equals(found.getKey(), key) ? found.getValue() : null;
     }
 
     @Override
     public synchronized Map.Entry<byte[], byte[]> ceiling(byte[] key) {
         checkOpen();
-        return large == null ? small.ceilingEntry(key) : large.ceiling(key);
+        Map.Entry<byte[], byte[]> least = recent.ceilingEntry(key);
+        try {
+            for (SortedFile file : files) {
+                least = lesser(least, file.ceiling(key));
+            }
+        } catch (IOException e) {
+            throw Scratch.noRoom(e);
+        }
+        return least;
     }
 
     @Override
     public synchronized void close() {
-        if (!closed && large != null) {
-            large.close();
-        }
-        if (chargedBytes >= ScratchDatabase.MEMORY_BYTES) {
-            place.close();
-        }
         closed = true;
         charge(-chargedBytes);
+        try {
+            closeNewest(files.size());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void closeNewest(int count) throws IOException {
+        for (int left = count; left > 0; left--) {
+            files.removeFirst().close();
+        }
     }
 
     private void charge(long bytes) {
@@ -77,7 +166,6 @@ final class SpillingMap implements ScratchMap {
         memory.accept(bytes);
     }
 
-    /** RocksDB would crash the process. */
     private void checkOpen() {
         if (closed) {
             throw new IllegalStateException("The transaction has ended");

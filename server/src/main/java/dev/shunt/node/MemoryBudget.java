@@ -35,9 +35,9 @@ record MemoryBudget(long heapBytes) {
         return heapBytes / 5;
     }
 
-    /** What epochs and backfills draw on. An epoch may pass its share by half, and must find that room whatever backfills hold. */
+    /** What epochs and backfills draw on. An epoch may pass its share by half, and all backfills together may take one more share. */
     long poolBytes() {
-        return epochBytes() * 3 / 2 + buildBytes();
+        return epochBytes() * 5 / 2;
     }
 
     /** For the rows that backfills shuffle and sort. */

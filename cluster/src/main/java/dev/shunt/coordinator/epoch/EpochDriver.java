@@ -179,7 +179,7 @@ final class EpochDriver {
             boolean writesAreDue = hasWrites() && areWritesDue(urgent);
             if (!writesAreDue && buildsNeedAnEpoch()) {
                 run(idle, fills.orElseThrow().order(), true);
-            } else if (writesAreDue || isRedefined()) {
+            } else if (writesAreDue || isRedefined() || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
                 runWrites();
             }
         });

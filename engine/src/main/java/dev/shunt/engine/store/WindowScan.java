@@ -3,11 +3,11 @@ package dev.shunt.engine.store;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
+import dev.shunt.expression.logic.Range;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import org.rocksdb.Range;
 
 /** Reads the rows of a ranking that has a window from its {@linkplain WindowPage pages}. A position is a partition and a slot. */
 final class WindowScan implements RowScan {
