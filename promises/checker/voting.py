@@ -152,7 +152,7 @@ def damage(stage):
     # The replicas come last: a bad block may lie unnoticed, and would then add to the next fault.
     for name, role, harm in [("log", 0, lambda node: flip(node, SEGMENT, end_of_entries)),
                              ("vote and identity", 1, lambda node: (flip(node, "log/ratis/*/current/raft-meta*"), flip(node, "identity"))),
-                             ("", None, tear), ("replicas", 0, lambda node: flip(node, "shards/shard-*/**/*.sst"))]:
+                             ("", None, tear), ("replicas", 0, lambda node: flip(node, "shards/shard-*/*.runs"))]:
         stage.aim()
         nodes = fleet.members if role is None else [stage.roles()[role]]
         with stage.fault(f"a node returns with damage to its {name}" if name else "all return with a torn append", *nodes, safety=["P13"]):

@@ -86,7 +86,7 @@ final class BackfillBenchmark {
         apply(workload.baseTables(), piece);
         time("load", () -> workload.tables().forEach(this::load));
         try (Stream<Path> files = Files.walk(folder)) {
-            long bytes = files.filter(file -> file.toString().endsWith(".sst"))
+            long bytes = files.filter(file -> file.toString().endsWith(".runs"))
                     .mapToLong(file -> file.toFile().length())
                     .sum();
             System.out.printf("%.1f bytes a row%n", (double) bytes / workload.rows());

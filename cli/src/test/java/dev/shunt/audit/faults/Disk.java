@@ -98,7 +98,7 @@ final class Disk {
     }
 
     List<Path> shardFiles() {
-        return files(name -> name.endsWith(".sst"));
+        return files(name -> name.endsWith(".runs"));
     }
 
     /** Flips a few bytes, or cuts off the end. Zeros that were only set aside for later are left alone. */

@@ -3,7 +3,6 @@ package dev.shunt.engine.store;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.expression.logic.Range;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 import java.util.Collections;
