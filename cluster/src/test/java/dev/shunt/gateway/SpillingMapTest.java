@@ -1,5 +1,7 @@
 package dev.shunt.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.replica.files.Scratch;
 import java.io.IOException;
 import java.nio.ByteBuffer;

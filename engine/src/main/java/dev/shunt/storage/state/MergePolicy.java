@@ -70,9 +70,9 @@ final class MergePolicy {
         return due;
     }
 
-    /** Fewer do at the start of a trace, or a table that one run has emptied would keep its rows on disk. */
+    /** A trace's first runs are due too once a quarter of their rows are retractions, or deleted rows would stay on disk. */
     private static int endOfDue(List<Run> runs, int from, int until, int mergedRuns, int leastRows) {
-        int fewest = from == 0 && runs.getFirst().rows() > (long) mergedRuns * leastRows ? 2 : mergedRuns;
+        long retractions = 0;
         int end = from;
         long sum = 0;
         long largest = 0;
@@ -80,7 +80,8 @@ final class MergePolicy {
             long rows = Math.max(leastRows, runs.get(from + count - 1).rows());
             sum += rows;
             largest = Math.max(largest, rows);
-            if (count >= fewest && 2 * largest <= sum) {
+            retractions += from == 0 && count > 1 ? runs.get(count - 1).retractions() : 0;
+            if ((count >= mergedRuns && 2 * largest <= sum) || 4 * retractions >= sum) {
                 end = from + count;
             }
         }

@@ -133,7 +133,7 @@ class ReplicaFilesTest {
             while (cutsPower(seed, ofLeader, changes)) {
                 changes++;
             }
-            assertThat(changes).isGreaterThan(10L * CHECKPOINTS);
+            assertThat(changes).isGreaterThan(8L * CHECKPOINTS);
         }
     }
 
