@@ -6,6 +6,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.group.GroupOperator;
 import dev.shunt.operator.index.IndexOperator;
 import dev.shunt.operator.join.JoinOperator;
+import dev.shunt.operator.ranking.RankingOperator;
 import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
 
@@ -19,8 +20,7 @@ public final class Operators {
             case Store.Index index -> new IndexOperator(index);
             case Store.Check check -> new IndexOperator(check);
             case Store.Groups groups -> new GroupOperator(groups);
-
-            case Store.Ranking _ -> throw new UnsupportedOperationException();
+            case Store.Ranking ranking -> new RankingOperator(ranking);
         };
     }
 

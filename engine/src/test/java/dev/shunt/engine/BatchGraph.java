@@ -61,10 +61,6 @@ final class BatchGraph {
         this.work = work;
     }
 
-    private static StoreOperator operatorOf(Store.Derived store) {
-        return store instanceof Store.Ranking ? new RecomputingStore(store) : Operators.of(store);
-    }
-
     private SourceOperator operatorOf(Source.Joined join) {
         return Operators.of(join, stores::get);
     }
@@ -100,7 +96,7 @@ final class BatchGraph {
     }
 
     private void maintain(Store.Derived store) {
-        StoreOperator operator = operatorOf(store);
+        StoreOperator operator = Operators.of(store);
         List<Map<String, Trace>> additions = onEachShard(_ -> new HashMap<>());
         for (StoreInput input : store.inputs()) {
             boolean isNew = input.fill().isPresent()
@@ -167,7 +163,7 @@ final class BatchGraph {
             case Source.Stored(StoreId id) -> {
                 Map<String, Trace> state = moment.get(id).get(shard);
                 yield stores.get(id) instanceof Store.Derived store
-                        ? operatorOf(store).rows(state)
+                        ? Operators.of(store).rows(state)
                         : state.containsKey(TABLE) ? state.get(TABLE)::read : NONE;
             }
             case Source.FedValues values -> {
@@ -219,7 +215,7 @@ final class BatchGraph {
     private String partOf(Source.FedValues values) {
         var groups = (Store.Groups) stores.get(values.store());
         return groups.inputs().stream()
-                .flatMap(input -> operatorOf(groups).inputs(input).stream())
+                .flatMap(input -> Operators.of(groups).inputs(input).stream())
                 .map(BatchInput::shape)
                 .filter(part -> part.accumulators().equals(List.of(values.accumulator())))
                 .findAny()

@@ -2,6 +2,7 @@ package dev.shunt.engine;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.window.WindowSlice;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
@@ -13,6 +14,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Values;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Evaluates a dataflow from scratch, in the plainest way that its Javadoc allows. All fills count as finished. */
@@ -278,6 +281,10 @@ final class Oracle {
                 .sorted(order.thenComparing(Oracle::bytes, Arrays::compareUnsigned))
                 .collect(Collectors.groupingBy(row -> canonical(row.subList(0, ranking.keyWidth()))))
                 .values()) {
+            if (ranking.window().isPresent()) {
+                rows.addAll(withResults(ranking, partition));
+                continue;
+            }
             long rank = 0;
             for (int index = 0; index < partition.size(); index++) {
                 boolean tied = index > 0 && order.compare(partition.get(index - 1), partition.get(index)) == 0;
@@ -292,6 +299,28 @@ final class Oracle {
             }
         }
         return rows;
+    }
+
+    private static List<List<Object>> withResults(Store.Ranking window, List<List<Object>> partition) {
+        List<SortKey> order =
+                window.order().subList(0, window.window().orElseThrow().peerKeys());
+        List<Object[]> keys = partition.stream()
+                .map(row -> project(SortKey.values(order), row).toArray())
+                .toList();
+        List<Object[]> byCall = window.window().orElseThrow().calls().stream()
+                .map(call -> WindowSlice.compute(
+                        call,
+                        order,
+                        keys,
+                        partition.stream()
+                                .map(row -> evaluate(call.argument(), row))
+                                .toList()))
+                .toList();
+        return IntStream.range(0, partition.size())
+                .mapToObj(row -> concatenate(
+                        partition.get(row),
+                        List.of(ArrayValue.of(byCall.stream().map(results -> results[row])))))
+                .toList();
     }
 
     private static byte[] bytes(List<Object> row) {

@@ -1,8 +1,10 @@
 package dev.shunt.engine;
 
+import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
@@ -10,11 +12,13 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -133,6 +137,19 @@ final class RandomDataflow {
                         () -> new SortKey(draw.scalar(draw.pick(columns), columns), draw.oneIn(2), draw.oneIn(2)))
                 .limit(draw.random().nextInt(3))
                 .toList();
+        if (draw.oneIn(3)) {
+            types.put(id, with(columns, Type.RECORD));
+            var calls = new WindowCalls(order.size(), List.of(call(columns), call(columns)));
+            return new Store.Ranking(
+                    id,
+                    keyWidth,
+                    RankKind.ROW_NUMBER,
+                    Optional.of(calls),
+                    order,
+                    OptionalLong.empty(),
+                    rowInputs(columns),
+                    Optional.empty());
+        }
         OptionalLong limit = draw.oneIn(3)
                 ? OptionalLong.empty()
                 : OptionalLong.of(draw.random().nextInt(4));
@@ -144,6 +161,19 @@ final class RandomDataflow {
                 limit,
                 rowInputs(columns),
                 Optional.empty());
+    }
+
+    private WindowCall call(List<Type> columns) {
+        int column = draw.random().nextInt(columns.size());
+        List<Frame.Bound> bounds =
+                List.of(Frame.Bound.UNBOUNDED, Frame.Bound.at(-2), Frame.Bound.CURRENT, Frame.Bound.at(1));
+        var frame = new Frame(
+                draw.oneIn(2) ? Frame.Unit.ROWS : Frame.Unit.GROUPS,
+                draw.pick(bounds),
+                draw.pick(bounds),
+                Zone.UTC.name());
+        WindowCall.Kind kind = draw.pick(List.of(WindowCall.Kind.MAX, WindowCall.Kind.FIRST, WindowCall.Kind.LAST));
+        return new WindowCall(kind, new Expression.Column(column, columns.get(column)), frame, 2L, Type.RECORD);
     }
 
     private Store check(StoreId id) {
@@ -246,7 +276,8 @@ final class RandomDataflow {
                 new Store.Groups(id, old.keyWidth(), old.partitionWidth(), old.accumulators(), inputs, forkOf);
             case Store.Index old -> new Store.Index(id, old.keyWidth(), old.partitionWidth(), inputs, forkOf);
             case Store.Ranking old ->
-                new Store.Ranking(id, old.keyWidth(), old.kind(), old.order(), old.limit(), inputs, forkOf);
+                new Store.Ranking(
+                        id, old.keyWidth(), old.kind(), old.window(), old.order(), old.limit(), inputs, forkOf);
             case Store.Check _ -> new Store.Check(id, inputs, forkOf);
         };
     }

@@ -21,7 +21,7 @@ public interface Operator {
             case Store.Groups groups -> new GroupOperator(groups, needed);
             case Store.Index index -> new MultisetOperator(index, needed);
             case Store.Check check -> new MultisetOperator(check, needed);
-            case Store.Ranking ranking -> new RankingOperator(ranking);
+            case Store.Ranking _ -> throw new UnsupportedOperationException();
         };
     }
 

@@ -13,9 +13,7 @@ public interface StoreReader {
             case Store.Groups groups -> new GroupLayout(groups, needed);
             case Store.Index index -> new MultisetLayout(index.id(), index.keyWidth(), needed);
             case Store.Check check -> new MultisetLayout(check.id(), 1, needed);
-            case Store.Ranking ranking
-            when ranking.window().isPresent() -> (state, range) -> new WindowScan(ranking, state, range);
-            case Store.Ranking ranking -> new RankingLayout(ranking);
+            case Store.Ranking _ -> throw new UnsupportedOperationException();
         };
     }
 

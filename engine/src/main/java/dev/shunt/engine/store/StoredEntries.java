@@ -21,7 +21,7 @@ public final class StoredEntries implements StateSnapshot {
         this.state = state;
         this.store = store;
         StoreReader own = StoreReader.of(store, new BitSet());
-        this.reader = own instanceof RankingLayout ranking ? ranking.entries : own;
+        this.reader = own;
     }
 
     @Override

@@ -79,12 +79,11 @@ public final class WindowCursor implements RowCursor {
                 // Each row's result may have as many elements as there are rows.
                 memory.holdBytes((long) rows.size() * Math.min(rows.size(), mostRows(call.frame())) * Long.BYTES);
             }
-            Object[] results = new WindowSlice(
-                            call,
-                            window.order(),
-                            keys,
-                            values.stream().map(row -> row[column]).toList())
-                    .compute();
+            Object[] results = WindowSlice.compute(
+                    call,
+                    window.order(),
+                    keys,
+                    values.stream().map(row -> row[column]).toList());
             for (int row = 0; row < results.length; row++) {
                 values.get(row)[column] = results[row];
             }

@@ -6,7 +6,9 @@ import dev.shunt.expression.builtin.SqlArrays;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Lists;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Values;
 import java.math.BigDecimal;
 import java.util.List;
@@ -16,17 +18,17 @@ import java.util.stream.IntStream;
  * The arithmetic of each kind of {@link WindowCall}. A frame's result is its rows' own, combined in order. How they are
  * bracketed never shows, so a running result can be carried on from where it was stored.
  */
-final class Folds {
+public final class Folds {
     private Folds() {}
 
     /** The result for a frame of one row. */
-    static Object ofOne(WindowCall call, Object argument) {
+    public static Object ofOne(WindowCall call, Object argument) {
         return call.kind() == WindowCall.Kind.FIRST || call.kind() == WindowCall.Kind.LAST
                 ? SqlArrays.single(argument)
                 : argument;
     }
 
-    static Object combine(WindowCall call, Object earlier, Object later) {
+    public static Object combine(WindowCall call, Object earlier, Object later) {
         if (earlier == null || later == null) {
             return earlier == null ? later : earlier;
         }
@@ -48,8 +50,51 @@ final class Folds {
         };
     }
 
+    /**
+     * The result of each frame, given each row's own. Frames never move back. Each is cut in two at a pivot. The results from every
+     * row up to the pivot are kept, and that from the pivot on grows. So a row is combined twice at most, however wide the frames are.
+     */
+    public static Object[] slide(WindowCall call, Object[] own, int[] starts, int[] ends) {
+        var results = new Object[own.length];
+        var upToPivot = new Object[own.length];
+        int pivot = 0;
+        int reached = 0;
+        Object fromPivot = null;
+        for (int row = 0; row < own.length; row++) {
+            if (ends[row] - starts[row] <= 1) {
+                results[row] = starts[row] < ends[row] ? own[starts[row]] : null;
+                continue;
+            }
+            if (starts[row] >= pivot) {
+                pivot = ends[row];
+                reached = pivot;
+                fromPivot = null;
+                for (int earlier = pivot - 1; earlier >= starts[row]; earlier--) {
+                    Object later = earlier + 1 == pivot ? null : upToPivot[earlier + 1];
+                    upToPivot[earlier] = combineAndHold(call, own[earlier], later);
+                }
+            }
+            for (; reached < ends[row]; reached++) {
+                fromPivot = combine(call, fromPivot, own[reached]);
+            }
+            results[row] = combineAndHold(call, upToPivot[starts[row]], fromPivot);
+        }
+        return results;
+    }
+
+    /** Counts the memory of a result that is kept, if it may be new. An array's elements are shared with the rows they came from. */
+    public static Object combineAndHold(WindowCall call, Object earlier, Object later) {
+        Object result = combine(call, earlier, later);
+        if (result instanceof ArrayValue array && result != earlier && array.size() > 1) {
+            Supervision.hold((long) Long.BYTES * array.size());
+        } else if (call.kind() == WindowCall.Kind.SUM) {
+            Supervision.hold(LongValues.bytesOf(result));
+        }
+        return result;
+    }
+
     /** For a call {@linkplain WindowCall.Kind#isForFirstRow for the first row}. There is a value at least, and no NULL. */
-    static Object ofAll(WindowCall call, List<Object> values) {
+    public static Object ofAll(WindowCall call, List<Object> values) {
         return switch (call.kind()) {
             case GATHER ->
                 ArrayValue.of(IntStream.range(0, values.size())
@@ -68,6 +113,7 @@ final class Folds {
     }
 
     private static ArrayValue joined(Object earlier, Object later) {
+        Supervision.check();
         return new ArrayValue(Lists.concatenate(((ArrayValue) earlier).elements(), ((ArrayValue) later).elements()));
     }
 

@@ -23,14 +23,14 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Finds where each row's frame starts and ends among consecutive rows of a partition. Neither ever moves back. */
-final class FrameBounds {
+public final class FrameBounds {
     private final Frame frame;
     private final List<SortKey> order;
     private final List<Object[]> keys;
     private final Zone zone;
 
     /** {@code keys} has each row's values of the order. */
-    FrameBounds(Frame frame, List<SortKey> order, List<Object[]> keys) {
+    public FrameBounds(Frame frame, List<SortKey> order, List<Object[]> keys) {
         this.frame = frame;
         this.order = order;
         this.keys = keys;
@@ -38,12 +38,12 @@ final class FrameBounds {
     }
 
     /** The first row of each frame. */
-    int[] starts() {
+    public int[] starts() {
         return find(frame.start(), false);
     }
 
     /** The row after the last of each frame. */
-    int[] ends() {
+    public int[] ends() {
         return find(frame.end(), true);
     }
 

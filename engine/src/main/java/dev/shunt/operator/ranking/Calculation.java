@@ -1,0 +1,40 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.work.WorkContext;
+import java.util.BitSet;
+
+/**
+ * What a store adds to each row: a rank, or a window's results.
+ *
+ * <p>A <em>summary</em> says all that distant rows need to know of some consecutive rows, such as their number or their sum. It is a row
+ * of values, so that it can be stored.
+ */
+sealed interface Calculation permits Ranks, WindowFunctions {
+    /**
+     * What lies around a slice that is only a part of its partition.
+     *
+     * @param prefix the summary of all rows before it
+     * @param suffix that of all rows after it
+     */
+    record Surroundings(Object[] prefix, Object[] suffix) {}
+
+    /** Those of whole partitions. */
+    Surroundings nothingAround();
+
+    /** Adds the columns that it reads, of a part that has so many. */
+    void addColumns(int width, BitSet columns);
+
+    /** There is a row of positive weight among them. */
+    Object[] summarize(Slice slice, long[] weights, int from, int until);
+
+    Object[] combine(Object[] earlier, Object[] later);
+
+    /** Like {@link #combine}, with only what later rows depend on. So a change that does not matter to them leaves it as it is. */
+    Object[] extendPrefix(Object[] prefix, Object[] later);
+
+    /** The same for what earlier rows depend on. */
+    Object[] extendSuffix(Object[] earlier, Object[] suffix);
+
+    /** @param memory is resized to what the results hold */
+    Results evaluate(Slice slice, Surroundings before, Surroundings after, Pass pass, WorkContext.Reservation memory);
+}

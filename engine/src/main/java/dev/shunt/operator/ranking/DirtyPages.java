@@ -1,0 +1,209 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Positions;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Computes the rows of a partition's dirty pages, about a batch at a time, and the rows beside them whose frames reach those. It reads
+ * some pages on either side as <em>context</em>, and twice as many whenever a frame goes beyond them.
+ */
+final class DirtyPages extends Stages {
+    /** The pages on either side that show rows at one moment. {@code first} and {@code last} are the outermost. */
+    private record Context(Page first, Page last, boolean moreBefore, boolean moreAfter) {}
+
+    private final Calculation calculation;
+    private final Pass pass;
+    private final Pages pages;
+    private final WorkContext.Reservation memory;
+    private final WorkContext.Reservation memoryOfResults;
+
+    /** The results of calls for the first row, before and after, or null. */
+    private Object[] oldOfAll;
+
+    private Object[] newOfAll;
+    private Page nextDirty;
+    private int contextPages;
+    private int contextRows;
+
+    /** No row before this position may be given any more. */
+    private byte[] given;
+
+    DirtyPages(Calculation calculation, Pass pass, Pages pages, byte[] partition) {
+        this.calculation = calculation;
+        this.pass = pass;
+        this.pages = pages;
+        memory = pass.work().newReservation(Pass.ONE_PARTITION);
+        memoryOfResults = pass.work().newReservation(Pass.ONE_PARTITION);
+        given = partition;
+        if (calculation instanceof WindowFunctions window) {
+            contextPages = 1;
+            if (window.readsWholePartitions()) {
+                oldOfAll = window.ofWholePartition(pass.stored(), partition, pass.work());
+                newOfAll =
+                        window.ofWholePartition(pass.stored().plus(pass.added(), pass.work()), partition, pass.work());
+                markFirstRow(false);
+                markFirstRow(true);
+            }
+        }
+        nextDirty = pages.firstDirty(partition);
+    }
+
+    private void markFirstRow(boolean isNew) {
+        Page page = pages.first();
+        while (page.moment(isNew).summary == null && !page.isLast()) {
+            page = pages.next(page);
+        }
+        page.changed = true;
+    }
+
+    @Override
+    BatchCursor nextStage() {
+        if (nextDirty == null) {
+            memory.close();
+            memoryOfResults.close();
+            return null;
+        }
+        Page first = nextDirty;
+        Page last;
+        long size = 0;
+        do {
+            last = nextDirty;
+            size += last.size;
+            nextDirty = last.isLast() ? null : pages.firstDirty(last.end);
+        } while (nextDirty != null
+                && Arrays.equals(last.end, nextDirty.start)
+                && size < Math.max(pass.work().sizes().batchRows(), 4L * contextRows));
+        while (true) {
+            BatchCursor changes = compute(first, last);
+            if (changes != null) {
+                return changes;
+            }
+            contextPages *= 2;
+        }
+    }
+
+    /** Null if the context is too small. */
+    private BatchCursor compute(Page first, Page last) {
+        NavigableMap<byte[], Page> needed = new TreeMap<>(Arrays::compareUnsigned);
+        for (Page page = first; page != null; page = page.equals(last) ? null : pages.next(page)) {
+            needed.put(page.start, page);
+        }
+        List<Page> dirty = List.copyOf(needed.values());
+        Context old = context(dirty, false, needed);
+        Context now = context(dirty, true, needed);
+        Slice all = read(needed.values());
+        var slice = new Slice(
+                all.order(), all.rows(), within(all, all.before(), old), within(all, all.after(), now), all.starts());
+        Results results = calculation.evaluate(slice, around(old, false), around(now, true), pass, memoryOfResults);
+
+        Results.Span reached = results.around(new Results.Span(find(slice, first.start), findEnd(slice, last)));
+        var span = new Results.Span(
+                Math.max(reached.from(), find(slice, given)),
+                nextDirty == null ? reached.until() : Math.min(reached.until(), find(slice, nextDirty.start)));
+        if (!results.hasFramesOf(span, false, old.moreBefore, old.moreAfter)
+                || !results.hasFramesOf(span, true, now.moreBefore, now.moreAfter)) {
+            return null;
+        }
+        contextRows = slice.size() - (span.until() - span.from());
+        if (nextDirty != null && span.until() > span.from()) {
+            given = PositionRange.ALL
+                    .after(slice.order().position(slice.rows(), span.until() - 1))
+                    .start();
+        }
+        return results.changes(span.from(), span.until());
+    }
+
+    /** It passes over pages that show no row at this moment, as when a million rows are inserted between two old neighbours. */
+    private Context context(List<Page> dirty, boolean isNew, Map<byte[], Page> needed) {
+        Page first = dirty.getFirst();
+        Page last = dirty.getLast();
+        if (contextPages == 0
+                || (dirty.stream().allMatch(page -> page.moment(isNew).summary == null)
+                        && !isClean(pages.previous(first))
+                        && !isClean(pages.next(last)))) {
+            return new Context(first, last, false, false);
+        }
+        List<Page> earlier = showing(first, pages::previous, isNew, needed);
+        List<Page> later = showing(last, pages::next, isNew, needed);
+        return new Context(
+                earlier.getLast(),
+                later.getLast(),
+                earlier.size() > contextPages && !pages.isFirst(earlier.getLast()),
+                later.size() > contextPages && !later.getLast().isLast());
+    }
+
+    private static boolean isClean(Page page) {
+        return page != null && !page.isDirty();
+    }
+
+    /** A page, and then its context in one direction. */
+    private List<Page> showing(Page from, UnaryOperator<Page> step, boolean isNew, Map<byte[], Page> needed) {
+        var found = new ArrayList<>(List.of(from));
+        for (Page page = from; found.size() <= contextPages && (page = step.apply(page)) != null; ) {
+            if (page.moment(isNew).summary != null) {
+                found.add(page);
+                needed.put(page.start, page);
+            }
+        }
+        return found;
+    }
+
+    private Slice read(Collection<Page> needed) {
+        var ranges = new ArrayList<PositionRange>();
+        for (Page page : needed) {
+            boolean adjoins =
+                    !ranges.isEmpty() && Arrays.equals(ranges.getLast().end(), page.start);
+            ranges.add(adjoins ? ranges.removeLast().before(page.end) : pages.range(page, page));
+        }
+        var slices = new ArrayList<Slice>();
+        long bytes = 0;
+        for (PositionRange range : ranges) {
+            SliceScan scan = pass.readingAllColumns().scan(range);
+            for (Slice slice = scan.next(); slice != null; slice = scan.next()) {
+                slices.add(slice);
+                bytes += 2 * slice.rows().heapBytes();
+                memory.resize(bytes);
+            }
+        }
+        return Slice.concatenate(pass.shape(), slices);
+    }
+
+    /** The other moment's context may reach further, with gaps. */
+    private static long[] within(Slice slice, long[] weights, Context context) {
+        var kept = new long[slice.size()];
+        int from = find(slice, context.first.start);
+        System.arraycopy(weights, from, kept, from, findEnd(slice, context.last) - from);
+        return kept;
+    }
+
+    private Calculation.Surroundings around(Context context, boolean isNew) {
+        Object[] suffix = context.last.moment(isNew).suffix.clone();
+        Object[] ofAll = isNew ? newOfAll : oldOfAll;
+        for (int call = 0; ofAll != null && call < ofAll.length; call++) {
+            suffix[call] = ofAll[call] == null ? suffix[call] : ofAll[call];
+        }
+        return new Calculation.Surroundings(context.first.moment(isNew).prefix, suffix);
+    }
+
+    private static int findEnd(Slice slice, Page page) {
+        return page.isLast() ? slice.size() : find(slice, page.end);
+    }
+
+    /** The first row from a position on. */
+    private static int find(Slice slice, byte[] position) {
+        var scratch = new ByteWriter();
+        return Positions.first(
+                0, slice.size(), row -> slice.order().compare(slice.rows(), row, position, scratch) >= 0);
+    }
+}

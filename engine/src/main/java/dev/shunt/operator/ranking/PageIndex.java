@@ -1,0 +1,118 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.KeyedCursor;
+import dev.shunt.batch.Keys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * The trace of all large partitions' pages, and what one update writes to it. A row is the partition's key, the rest of the page's start
+ * in hexadecimal, and the page. Starts descend, so that the first row from a position on is the page that has it.
+ */
+final class PageIndex {
+    private final Trace stored;
+    private final int keyWidth;
+    private final WorkContext work;
+    private final BitSet columns = new BitSet();
+    private final List<Object[]> written = new ArrayList<>();
+
+    PageIndex(Trace stored, WorkContext work) {
+        this.stored = stored;
+        this.work = work;
+        keyWidth = stored.shape().partitionWidth();
+        columns.set(keyWidth, keyWidth + 2);
+    }
+
+    static Trace empty(int keyWidth) {
+        RowOrder order = RowOrder.byKey(keyWidth).then(new RowOrder.Key(keyWidth, true, false));
+        return Trace.empty(new BatchShape(order, keyWidth + 2, keyWidth, new Combine.KeepLatest(), keyWidth));
+    }
+
+    /** Sets the flag of each key that has pages. */
+    void flagPaged(Keys keys, boolean[] flags) {
+        if (stored.runs().isEmpty()) {
+            return;
+        }
+        KeyedCursor found = stored.lookupFirst(keys, 1, new BitSet(), work);
+        for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
+            for (int row = 0; row < rows.size(); row++) {
+                flags[found.keyIndexes()[row]] |= rows.weights()[row] > 0;
+            }
+        }
+    }
+
+    /** The stored page that has a position, and perhaps the one before it. There is none if the partition has no pages. */
+    List<Page> find(byte[] partition, byte[] position) {
+        return first(partition, PositionRange.within(partition).from(positionOf(partition, position)));
+    }
+
+    /** The same for the page that ends there. */
+    List<Page> findBefore(byte[] partition, byte[] position) {
+        return first(partition, PositionRange.within(partition).after(positionOf(partition, position)));
+    }
+
+    private List<Page> first(byte[] partition, PositionRange range) {
+        WeightedBatch rows = SliceScan.nextRows(stored.scan(range, columns, work));
+        var pages = new ArrayList<Page>(2);
+        for (int row = 0; row < Math.min(2, rows.size()); row++) {
+            var start = new ByteWriter();
+            start.writeBytes(partition);
+            start.writeBytes(HexFormat.of().parseHex((String) rows.get(keyWidth, row)));
+            pages.add(Page.decode(start.toByteArray(), (ArrayValue) rows.get(keyWidth + 1, row)));
+        }
+        return pages;
+    }
+
+    private static byte[] positionOf(byte[] partition, byte[] start) {
+        var position = new ByteWriter();
+        position.writeBytes(partition);
+        KeyCodec.write(position, rest(partition, start), true, false);
+        return position.toByteArray();
+    }
+
+    private static String rest(byte[] partition, byte[] start) {
+        return HexFormat.of().formatHex(start, partition.length, start.length);
+    }
+
+    /** @param page null deletes the one that starts there */
+    void write(byte[] partition, byte[] start, ArrayValue page) {
+        var row = new Object[keyWidth + 2];
+        var key = new ByteReader(partition);
+        for (int column = 0; column < keyWidth; column++) {
+            row[column] = KeyCodec.read(key);
+        }
+        row[keyWidth] = rest(partition, start);
+        row[keyWidth + 1] = page;
+        written.add(row);
+    }
+
+    Trace after() {
+        if (written.isEmpty()) {
+            return stored;
+        }
+        var vectors = new Vector[keyWidth + 2];
+        Arrays.setAll(
+                vectors,
+                column -> Vectors.of(written.stream().map(row -> row[column]).toArray(), written.size()));
+        long[] weights = written.stream()
+                .mapToLong(row -> row[keyWidth + 1] == null ? -1 : 1)
+                .toArray();
+        return stored.insert(new WeightedBatch(vectors, weights, weights.length), work);
+    }
+}

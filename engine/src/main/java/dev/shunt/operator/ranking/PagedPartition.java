@@ -1,0 +1,57 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
+import java.util.BitSet;
+import java.util.List;
+
+/** The changes of one large partition. First its pages are brought up to date, and then the rows of the dirty ones are computed. */
+final class PagedPartition extends Stages {
+    private final Calculation calculation;
+    private final Pass pass;
+    private final byte[] partition;
+    private final Pages pages;
+
+    /** From where on there may be added rows whose pages have not been revised, or null. */
+    private byte[] unrevised;
+
+    private boolean isRevisedToTheEnd;
+    private boolean computed;
+
+    PagedPartition(Calculation calculation, Pass pass, PageIndex index, byte[] partition) {
+        this.calculation = calculation;
+        this.pass = pass;
+        this.partition = partition;
+        pages = new Pages(calculation, pass.readingAllColumns(), index, partition);
+        unrevised = pass.goal() == Pass.Goal.READ && pages.first().stored != null ? null : partition;
+    }
+
+    @Override
+    BatchCursor nextStage() {
+        if (unrevised != null) {
+            Page page = isRevisedToTheEnd ? null : firstWithAddedRows();
+            if (page != null) {
+                unrevised = page.end;
+                isRevisedToTheEnd = page.isLast();
+                return pages.revise(page);
+            }
+            unrevised = null;
+            var _ = pass.work().evaluate(pages::propagate);
+        }
+        if (!computed && pass.goal() != Pass.Goal.ATTACH) {
+            computed = true;
+            return new DirtyPages(calculation, pass, pages, partition);
+        }
+        if (pass.goal() != Pass.Goal.READ) {
+            pages.save();
+        }
+        return null;
+    }
+
+    private Page firstWithAddedRows() {
+        PositionRange rest = PositionRange.within(partition).from(unrevised);
+        WeightedBatch added = SliceScan.nextRows(pass.added().read(List.of(rest), new BitSet(), pass.work()));
+        return added.size() == 0 ? null : pages.at(pass.shape().order().position(added, 0));
+    }
+}

@@ -1,0 +1,70 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.work.WorkContext;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What one update or read works on. A read has no stored rows, and adds all that there are.
+ *
+ * @param read the columns of the traces that it needs
+ * @param given the columns of the store's rows that it gives
+ * @param resultColumn the last of a store's row, which follows those that were fed
+ */
+record Pass(Goal goal, Trace stored, Trace added, BitSet read, BitSet given, int resultColumn, WorkContext work) {
+    enum Goal {
+        /** The new state, and how the rows change. */
+        CHANGES,
+        /** The new state alone. */
+        ATTACH,
+        READ
+    }
+
+    static final String ONE_PARTITION = "a change to one of its partitions";
+
+    /** Reading so many neighbouring rows costs about as much as finding them. */
+    private static final int PAGE_ROWS = 32;
+
+    BatchShape shape() {
+        return added.shape();
+    }
+
+    boolean givesResults() {
+        return given.get(resultColumn);
+    }
+
+    int pageRows() {
+        return Math.min(PAGE_ROWS, work.sizes().blockRows());
+    }
+
+    /** A position is made of all. */
+    Pass readingAllColumns() {
+        var all = new BitSet();
+        all.set(0, shape().width());
+        return new Pass(goal, stored, added, all, given, resultColumn, work);
+    }
+
+    BatchCursor scanAdded(List<PositionRange> ranges) {
+        return ranges.size() == 1 ? added.scan(ranges.getFirst(), read, work) : added.read(ranges, read, work);
+    }
+
+    SliceScan scan(PositionRange range) {
+        return new SliceScan(shape(), stored.scan(range, read, work), added.scan(range, read, work), work);
+    }
+
+    byte[] partitionOf(WeightedBatch rows, int row) {
+        return leadingParts(shape().partitionWidth(), rows, row);
+    }
+
+    byte[] leadingParts(int count, WeightedBatch rows, int row) {
+        var out = new ByteWriter();
+        shape().order().writeLeading(count, rows, row, out);
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.shunt.operator.ranking;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+
+/**
+ * The ranks or results of a slice's rows, before and after. Each row gives some <em>updates</em>: an old row, a new one, or both. It has
+ * several if it has copies that each get a result of their own.
+ */
+abstract class Results {
+    /** Some of the slice's rows. */
+    record Span(int from, int until) {}
+
+    final Slice slice;
+    final Pass pass;
+
+    Results(Slice slice, Pass pass) {
+        this.slice = slice;
+        this.pass = pass;
+    }
+
+    /** These rows of one partition, and all those of the slice whose frames depend on them. */
+    Span around(Span rows) {
+        return rows;
+    }
+
+    /** Whether the slice has all that these rows' frames need, before the update or after it, if the partition goes on beyond it. */
+    boolean hasFramesOf(Span rows, boolean isNew, boolean moreBefore, boolean moreAfter) {
+        return true;
+    }
+
+    abstract long updates(int row);
+
+    /** How many times the old or the new row of an update counts, which may be 0. */
+    abstract long count(int row, long update, boolean isNew);
+
+    /** The results for some updates: the new one where the weight is positive, and otherwise the old. */
+    abstract Vector values(int[] rows, long[] updates, long[] weights, int count);
+
+    final BatchCursor changes(int from, int until) {
+        return new Changes(from, until);
+    }
+
+    private final class Changes implements BatchCursor {
+        private final int until;
+        private int row;
+
+        /** Two for each of the row's updates. */
+        private long step;
+
+        Changes(int from, int until) {
+            this.row = from;
+            this.until = until;
+        }
+
+        @Override
+        public WeightedBatch next() {
+            int room = room();
+            if (room == 0) {
+                return null;
+            }
+            var rows = new int[room];
+            var updates = new long[room];
+            var weights = new long[room];
+            int count = 0;
+            for (; row < until; row++, step = 0) {
+                for (long all = updates(row); step / 2 < all; step++) {
+                    boolean isNew = step % 2 == 1;
+                    // An update's two rows stay in one batch, if a batch can have two.
+                    if (count > 0 && count + (isNew ? 1 : 2) > room) {
+                        return batch(rows, updates, weights, count);
+                    }
+                    long times = count(row, step / 2, isNew);
+                    rows[count] = row;
+                    updates[count] = step / 2;
+                    weights[count] = isNew ? times : -times;
+                    count += times == 0 ? 0 : 1;
+                }
+            }
+            return count == 0 ? null : batch(rows, updates, weights, count);
+        }
+
+        private int room() {
+            int most = pass.work().sizes().batchRows();
+            long room = 0;
+            for (int each = row; each < until && room < most; each++) {
+                room += 2 * Math.min(most, updates(each));
+            }
+            return (int) Math.min(most, room);
+        }
+
+        private WeightedBatch batch(int[] rows, long[] updates, long[] weights, int count) {
+            var columns = new Vector[pass.resultColumn() + 1];
+            for (int column = 0; column < pass.resultColumn(); column++) {
+                columns[column] = pass.given().get(column)
+                        ? slice.rows().columns()[column].select(rows, count)
+                        : null;
+            }
+            columns[pass.resultColumn()] = pass.givesResults() ? values(rows, updates, weights, count) : null;
+            return new WeightedBatch(columns, weights, count);
+        }
+    }
+}
