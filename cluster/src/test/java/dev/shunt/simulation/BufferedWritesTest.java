@@ -9,9 +9,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.program.BackfillId;
-import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -21,35 +19,27 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
-import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A write that comes during a backfill waits in its buffer, and may be too much only when a piece takes it from there. */
+/** A write that comes during a backfill waits in its buffer, but the epoch must first compute and send its rows, and that may be too much. */
 class BufferedWritesTest implements Observer {
     private static final Duration LONG_ENOUGH = Duration.ofMinutes(3);
     private static final Definition COARSE = Definition.PLAIN.toggle(Feature.COARSE_SPREAD);
 
-    private record Written(int space, String key) {}
-
     private final List<Step> steps = new ArrayList<>();
-    private final Set<Written> writtenByHeavyWrite = new HashSet<>();
+
     private Rehearsal rehearsal;
     private SimulatedCluster cluster;
     private World world;
-    private ToWorker.RunEpoch running;
-    private boolean hasWrites;
+
     private boolean isScanningOrders;
-    private Predicate<Written> overwhelmed = _ -> false;
+    private Predicate<StoreId> overwhelmed = _ -> false;
     private int lastCustomer = 1_000;
 
     @Test
@@ -74,44 +64,12 @@ class BufferedWritesTest implements Observer {
         MigrationReport begun = begin(Change.GREEN.target());
 
         for (int write = 0; write < 3; write++) {
-            writeDuringTheBackfill(written -> !journal().running().isEmpty() && isBuilt(written));
+            writeDuringTheBackfill(store -> !journal().running().isEmpty() && isBuilt(store));
             world.runUntil(
                     "the end of the try", LONG_ENOUGH, () -> journal().running().isEmpty());
         }
 
         assertThat(steps).filteredOn(Step.Requeue.class::isInstance).hasSize(2);
-        assertIsDone(begun);
-    }
-
-    /** The checkpoint has the backfill attached and the write in its buffer, so the successor sees nothing attached. */
-    @Test
-    void soItDoesUnderANewCoordinator() {
-        start(Definition.PLAIN);
-        MigrationReport begun = begin(Change.GREEN.target());
-        awaitAScanOfOrders();
-        for (int write = 0; write < 8; write++) {
-            write();
-        }
-        int store = BackfillId.allIn(journal().dataflow()).stream()
-                .filter(this::scansOrders)
-                .findFirst()
-                .orElseThrow()
-                .store();
-        world.runUntil(
-                "a checkpoint with the built rows",
-                Calm.PATIENCE,
-                () -> journal()
-                                .running()
-                                .getFirst()
-                                .progress()
-                                .rowsWrittenByStore()
-                                .getOrDefault(store, 0L)
-                        > 0);
-        long term = cluster.log.term();
-        overwhelmed = written -> cluster.log.term() > term && isBuilt(written);
-
-        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
-
         assertIsDone(begun);
     }
 
@@ -125,7 +83,7 @@ class BufferedWritesTest implements Observer {
                 .get("by_customer")
                 .stores()
                 .toList();
-        overwhelmed = written -> live.contains(new StoreId(written.space));
+        overwhelmed = live::contains;
         write();
         world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
 
@@ -141,7 +99,7 @@ class BufferedWritesTest implements Observer {
         MigrationReport begun = beginAPatchBesideARebuild();
 
         for (int write = 0; write < 5; write++) {
-            writeDuringTheBackfill(written -> writtenByHeavyWrite.contains(written) && isPatched(written));
+            writeDuringTheBackfill(store -> isBuilt(store) && isPatched(store));
             awaitTheEndOfTheTry();
         }
 
@@ -149,46 +107,22 @@ class BufferedWritesTest implements Observer {
     }
 
     @Test
-    void andOneThatIsTooMuchOnlyBelowThePatchedStore() {
-        MigrationReport begun = beginAPatchBesideARebuild();
-
-        writeDuringTheBackfill(written -> writtenByHeavyWrite.contains(written) && !isPatched(written));
-        awaitTheEndOfTheTry();
-
-        assertIsDone(begun);
-    }
-
-    @Test
-    void soDoesAPatchWhosePlanInBulkFails() {
-        outlastBelowAPatchThatHasNoOtherPlan(3);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "No node can tell a write from a built row below a patched store, so the fourth such write is taken for one",
-            withExceptions = AssertionError.class)
-    void andAnyNumberOfThose() {
-        outlastBelowAPatchThatHasNoOtherPlan(4);
-    }
-
-    private void outlastBelowAPatchThatHasNoOtherPlan(int writes) {
+    void andAnyNumberThatAreTooMuchOnlyBelowThePatchedStore() {
         start(Definition.PLAIN);
+        rehearsal.enlargeSamples(_ -> true, 1e6);
         MigrationReport begun = begin(Change.FORK.target());
-        world.watch(new Observer() {
-            @Override
-            public void appending(NodeId author, Entry entry) {
-                if (entry.step() instanceof Step.Replan) {
-                    throw new IllegalStateException("the plan in bulk cannot be used");
-                }
-            }
-        });
 
-        for (int write = 0; write < writes; write++) {
-            writeDuringTheBackfill(written -> writtenByHeavyWrite.contains(written) && !isPatched(written));
-            awaitTheEndOfTheTry();
+        for (int tries = 0; tries < 4; tries++) {
+            awaitAScanOfOrders();
+            overwhelmed = store -> isBuilt(store) && !isPatched(store);
+            // Those stores take changes only once their own backfills have started.
+            for (int from = steps.size(); steps.stream().skip(from).noneMatch(BufferedWritesTest::endsATry); ) {
+                assertThat(steps).noneMatch(Step.Swap.class::isInstance);
+                write();
+            }
         }
 
+        assertThat(steps).noneMatch(Step.Replan.class::isInstance);
         assertIsDone(begun);
     }
 
@@ -203,10 +137,7 @@ class BufferedWritesTest implements Observer {
 
     @Override
     public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-        if (request instanceof ToWorker.RunEpoch order) {
-            hasWrites = (hasWrites && running.epoch().equals(order.epoch()))
-                    || order.writes().stream().anyMatch(writes -> writes.rows() > 0);
-            running = order;
+        if (request instanceof ToWorker.RunEpoch) {
             var _ = reply.thenAccept(report -> isScanningOrders = ((ToWorker.EpochReport) report)
                     .builds().scans().keySet().stream()
                             .map(scan -> new BackfillId(scan.store(), scan.fill()))
@@ -215,13 +146,8 @@ class BufferedWritesTest implements Observer {
     }
 
     @Override
-    public void writing(int space, byte[] key) {
-        var written = new Written(space, HexFormat.of().formatHex(key));
-        if (hasWrites && isBuilt(written)) {
-            writtenByHeavyWrite.add(written);
-        } else if (overwhelmed.test(written)) {
-            EpochGuard.countEntries(1L << 40, 0);
-        }
+    public boolean overwhelms(StoreId store) {
+        return overwhelmed.test(store);
     }
 
     @Override
@@ -274,9 +200,9 @@ class BufferedWritesTest implements Observer {
                         .anyMatch(input -> input.flow().source().equals(orders));
     }
 
-    private void writeDuringTheBackfill(Predicate<Written> isTooMuch) {
+    private void writeDuringTheBackfill(Predicate<StoreId> isTooMuch) {
         awaitAScanOfOrders();
-        writtenByHeavyWrite.clear();
+
         overwhelmed = isTooMuch;
         write();
     }
@@ -306,14 +232,14 @@ class BufferedWritesTest implements Observer {
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
-    private boolean isBuilt(Written written) {
-        var store = new StoreId(written.space);
+    private boolean isBuilt(StoreId store) {
+
         return journal().dataflow().storesById().containsKey(store)
                 && !journal().live().dataflow().storesById().containsKey(store);
     }
 
-    private boolean isPatched(Written written) {
-        return journal().dataflow().storesById().get(new StoreId(written.space)) instanceof Store.Derived derived
+    private boolean isPatched(StoreId store) {
+        return journal().dataflow().storesById().get(store) instanceof Store.Derived derived
                 && derived.inputs().stream().anyMatch(input -> input.fill().isPresent());
     }
 

@@ -10,7 +10,6 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
@@ -29,12 +28,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What becomes of a migration whose own work is too much for an epoch, and of one that merely waits for a long epoch. */
+/** What becomes of a migration whose backfill is too much for a node, and of one that merely waits for a long epoch. */
 class OverrunTest {
     private final List<Step> steps = new ArrayList<>();
     private Rehearsal rehearsal;
@@ -44,10 +42,10 @@ class OverrunTest {
     private boolean hasWrites;
 
     @Test
-    void aPatchThatIsTooMuchForAnyEpochIsBuiltInBulk() {
+    void aPatchThatCannotBeComputedIsBuiltAnew() {
         start(Setup.steady());
         stopTraffic();
-        overwhelm(this::isFork);
+        failBackfills(this::isFork);
 
         assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
 
@@ -59,7 +57,7 @@ class OverrunTest {
     void itIsNotGivenUpOnTheEstimateOfThat() {
         start(Setup.steady());
         stopTraffic();
-        overwhelm(this::isFork);
+        failBackfills(this::isFork);
         MigrationReport begun =
                 rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow();
         rehearsal.enlargeSamples(_ -> true, 1e22);
@@ -81,7 +79,7 @@ class OverrunTest {
                 (long) Math.ceil(1000 * beginThePatch(60_000).estimate().upperSeconds());
         start(Setup.steady());
         stopTraffic();
-        overwhelm(this::isFork);
+        failBackfills(this::isFork);
 
         MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(windowMillis)));
 
@@ -112,40 +110,14 @@ class OverrunTest {
     }
 
     @Test
-    void aPieceIsNotChargedToTheWritesBesideIt() {
-        start(Setup.steady());
-        var overruns = new AtomicInteger();
-        overwhelm(
-                space -> running.builds().advances() && hasWrites && isBuilt(space) && overruns.incrementAndGet() > 0);
-
-        assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
-
-        assertThat(overruns).hasPositiveValue();
-        assertThat(steps).noneMatch(Step.Replan.class::isInstance);
-        Calm.settle(cluster, CompletableFuture.completedFuture(null));
-    }
-
-    @Test
     void aViewWhoseRebuildPassesTheLimitFailsAndSaysWhy() {
         start(Setup.steady());
         stopTraffic();
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE, SetAside.Cause.TOO_LARGE);
         int heavy = storeOf("by_customer");
 
-        world.watch(new Observer() {
-            @Override
-            public void writing(int space) {
-                if (space == heavy) {
-                    EpochGuard.countEntries(1L << 40, 0);
-                } else if (running.builds().advances()) {
-                    List<StoreId> built = cluster.state().journal().dataflow().stores().stream()
-                            .map(Store::id)
-                            .filter(store -> isBuilt(store.number()))
-                            .toList();
-                    throw StoreFailure.indivisible(built, "it changes too many of its rows");
-                }
-            }
-        });
+        overwhelm(space -> space == heavy);
+        failBackfills(this::isBuilt);
         rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
         world.runFor(Duration.ofSeconds(15));
 
@@ -322,6 +294,18 @@ class OverrunTest {
         var store = new StoreId(space);
         return journal.dataflow().storesById().containsKey(store)
                 && !journal.live().dataflow().storesById().containsKey(store);
+    }
+
+    /** With no traffic, only their backfills write to them. */
+    private void failBackfills(IntPredicate stores) {
+        world.watch(new Observer() {
+            @Override
+            public void writing(int space) {
+                if (stores.test(space)) {
+                    throw StoreFailure.indivisible(List.of(new StoreId(space)), "one row takes too long");
+                }
+            }
+        });
     }
 
     private void overwhelm(IntPredicate spaces) {

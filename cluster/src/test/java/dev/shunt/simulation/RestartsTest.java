@@ -12,11 +12,9 @@ import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
-import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import java.time.Duration;
@@ -36,7 +34,6 @@ class RestartsTest implements Observer {
     private SimulatedCluster cluster;
     private World world;
     private Predicate<StoreId> overwhelmed = _ -> false;
-    private boolean hasOnlyAPiece;
 
     @ParameterizedTest
     @EnumSource(names = {"METADATA", "IN_PLACE", "FORK", "GREEN"})
@@ -176,10 +173,9 @@ class RestartsTest implements Observer {
                 .await(cluster.operator.begin(Change.GREEN.target()))
                 .orElseThrow()
                 .id();
-        overwhelmed = store -> !hasOnlyAPiece
-                && journal().running(id).stream()
-                        .anyMatch(running ->
-                                running.migration().footprint().addedStores().contains(store));
+        overwhelmed = store -> journal().running(id).stream()
+                .anyMatch(
+                        running -> running.migration().footprint().addedStores().contains(store));
 
         Duration deadline = world.now().plusMinutes(1);
         while (world.now().compareTo(deadline) < 0 && steps.stream().noneMatch(step -> isSwapOf(id, step))) {
@@ -196,13 +192,6 @@ class RestartsTest implements Observer {
 
     private static boolean isSwapOf(long migration, Step step) {
         return step instanceof Step.Swap swap && swap.migration() == migration;
-    }
-
-    @Override
-    public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-        if (request instanceof ToWorker.RunEpoch order) {
-            hasOnlyAPiece = order.builds().advances() && order.limit().ordinarySteps() <= 0;
-        }
     }
 
     @Override
@@ -240,7 +229,7 @@ class RestartsTest implements Observer {
                     () -> cluster.state().published().freeze().isPresent());
         }
         var footprint = rehearsal.migration().footprint();
-        overwhelmed = store -> !hasOnlyAPiece && !journal().running().isEmpty() && footprint.owns(store);
+        overwhelmed = store -> !journal().running().isEmpty() && footprint.owns(store);
         var _ = cluster.operator.writeSome(cluster.rows);
         world.runUntil("it give way", Calm.PATIENCE, () -> journal().running().isEmpty());
         overwhelmed = _ -> false;

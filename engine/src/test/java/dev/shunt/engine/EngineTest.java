@@ -104,7 +104,7 @@ class EngineTest {
         assertThat(engine.close()).isCompleted();
         runTasks();
 
-        assertThat(state.spaces()).isEmpty();
+        assertThat(state.heldSpaces()).isEmpty();
         assertThatThrownBy(outcome::join).isInstanceOf(CancellationException.class);
     }
 

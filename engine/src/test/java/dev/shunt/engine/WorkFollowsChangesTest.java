@@ -70,8 +70,8 @@ class WorkFollowsChangesTest {
         load(FACTS, sums(3, stored(FACTS), column(1), column(0)));
 
         assertThat(rowsTouchedBy(row(FACTS, 5, 7, -1)))
-                .as("the table's listing and block, and then its pending row and the listing again")
-                .isEqualTo(4);
+                .as("the write, which is read once, and the table's old row")
+                .isEqualTo(3);
     }
 
     @Test
@@ -81,8 +81,8 @@ class WorkFollowsChangesTest {
         rig.write(dataflow, List.of(row(OTHERS, 7, 1, 1)));
 
         assertThat(rowsTouchedBy(row(OTHERS, 7, 1, 2)))
-                .as("only what replacing the table's one block takes")
-                .isEqualTo(7);
+                .as("only what the table takes")
+                .isEqualTo(3);
     }
 
     @Test

@@ -29,15 +29,11 @@ public interface Observer {
     /** {@code term} is the one in which the entry was appended. */
     record Commit(long term, Entry entry, Verdict verdict, ClusterState before, ClusterState after, CommitPoint end) {}
 
-    /** Whether the rows that an epoch is about to apply to a store are too much for it. */
+    /** Whether the rows that an epoch has sent to a store, or to its backfill, are too much for it. */
     default boolean overwhelms(StoreId store) {
         return false;
     }
 
     /** A shard is about to write to a space. What this throws, the write does. */
     default void writing(int space) {}
-
-    default void writing(int space, byte[] key) {
-        writing(space);
-    }
 }

@@ -6,6 +6,6 @@ import dev.shunt.dataflow.StoreId;
 public interface ExtraWork {
     ExtraWork NONE = _ -> false;
 
-    /** Whether the rows that a shard is about to apply to the store count as more than a {@link WorkLimit} allows. */
+    /** Whether the rows that an epoch has sent to the store count as more than a {@link WorkLimit} allows. */
     boolean overwhelms(StoreId store);
 }

@@ -222,8 +222,8 @@ public final class ShardGuard implements WorkMonitor {
         countSteps(rows * WorkLimit.STEPS_PER_ENTRY + longBytes / LONG_BYTES_PER_STEP);
     }
 
-    /** The running store is about to apply some rows. */
-    public void applying(StoreId store) {
+    /** The running store, or its backfill, is about to take some rows. */
+    public void arriving(StoreId store) {
         if (epoch.node.extraWork().overwhelms(store)) {
             countSteps(OVERWHELMING_STEPS);
         }

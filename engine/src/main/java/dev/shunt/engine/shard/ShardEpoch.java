@@ -123,6 +123,7 @@ public final class ShardEpoch {
     }
 
     private void maintain(StoreNode.Derived node, List<Inbox.Piece> pieces, WorkContext work) {
+        guard.arriving(node.store().id());
         Map<String, Trace> additions = addUp(pieces, false, work);
         if (shard.backfilled.get(node.index())) {
             backfills
@@ -134,7 +135,7 @@ public final class ShardEpoch {
             long rows = rowsIn(additions);
             rowsChanged += rows;
             guard.expectEntries(rows);
-            guard.applying(node.store().id());
+
             fed.put(node.index(), additions);
             apply(node, additions, _ -> {}, work);
         }
