@@ -6,6 +6,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.group.GroupOperator;
 import dev.shunt.operator.index.IndexOperator;
 import dev.shunt.operator.join.JoinOperator;
+import dev.shunt.operator.join.LookupOperator;
+import dev.shunt.operator.join.ReferrersOperator;
 import dev.shunt.operator.ranking.RankingOperator;
 import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
@@ -17,7 +19,8 @@ public final class Operators {
     public static StoreOperator of(Store store) {
         return switch (store) {
             case Store.Table table -> new TableOperator(table);
-            case Store.Index index -> new IndexOperator(index);
+            case Store.Index index ->
+                index.mostListed().isPresent() ? new ReferrersOperator(index) : new IndexOperator(index);
             case Store.Check check -> new IndexOperator(check);
             case Store.Groups groups -> new GroupOperator(groups);
             case Store.Ranking ranking -> new RankingOperator(ranking);
@@ -31,7 +34,7 @@ public final class Operators {
             case Source.Stored(StoreId store) -> new StoredSource(store);
             case Source.FedValues _ -> throw new IllegalArgumentException("Fed values are read from traces: " + source);
 
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookups -> new LookupOperator(lookups, stores);
             case Source.Joined join -> new JoinOperator(join, stores);
         };
     }

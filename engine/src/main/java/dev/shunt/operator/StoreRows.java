@@ -72,6 +72,11 @@ public interface StoreRows {
         return 0;
     }
 
+    /** For an index, as {@link Trace#anyPosition}. All rows of a copy start with their shard's home, so it tells that. */
+    default byte[] anyPosition() {
+        return null;
+    }
+
     /** The rows of a trace, as they are. */
     static StoreRows of(Trace trace) {
         return new StoreRows() {

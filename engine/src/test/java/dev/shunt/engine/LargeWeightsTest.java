@@ -50,8 +50,9 @@ class LargeWeightsTest {
         Store matched = index(5, flow(joined(JoinKind.SEMI, few, many), columns(0, 1, 1)));
         rig.write(dataflow(FACTS, OTHERS), List.of(row(FACTS, 1, 7, 0), row(FACTS, 2, 7, 0), row(OTHERS, 1, 7, 0)));
 
-        assertThatThrownBy(() -> rig.fill(dataflow(FACTS, OTHERS, many, few, matched), 100))
-                .hasStackTraceContaining("long overflow");
+        rig.fill(dataflow(FACTS, OTHERS, many, few, matched), 100);
+
+        assertThat(rows(rig, matched)).containsExactly(List.of(7L, 1L, 1L));
     }
 
     @ParameterizedTest(name = "{0} in the segment")

@@ -2,6 +2,7 @@ package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.engine.program.Backfill;
+import dev.shunt.operator.BatchCursors;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;

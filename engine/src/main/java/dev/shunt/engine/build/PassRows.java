@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.BatchCursors;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.trace.RunStore;

@@ -8,6 +8,7 @@ import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
+import dev.shunt.operator.BatchCursors;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.StoreRows;

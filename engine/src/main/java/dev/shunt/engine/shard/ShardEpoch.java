@@ -32,7 +32,6 @@ import java.util.function.Consumer;
 
 /** One shard going through the levels of one epoch. Its methods are called one at a time. */
 public final class ShardEpoch {
-    private static final StoreRows NO_CHANGES = (_, _, _) -> () -> null;
     private static final List<PositionRange> ALL_ROWS = List.of(PositionRange.ALL);
 
     private final Shard shard;
@@ -258,7 +257,7 @@ public final class ShardEpoch {
         StoreRows after = node.operator().rows(shard.state.traces(node.space()));
         StoreChanges made = changes.get(node.index());
         if (made == null) {
-            return new SourceOperator.Transition(after, NO_CHANGES, after);
+            return new SourceOperator.Transition(after, StoreRows.NONE, after);
         }
         guard.expectEntries(made.size());
         return new SourceOperator.Transition(node.operator().rows(made.before()), made, after);

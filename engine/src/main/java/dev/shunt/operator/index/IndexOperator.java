@@ -41,15 +41,18 @@ public final class IndexOperator implements StoreOperator {
 
     @Override
     public List<BatchInput> inputs(StoreInput input) {
+        return List.of(new RowInput(input, partOfWidth(input.flow().columns().size()), List.of()));
+    }
+
+    public PartShape partOfWidth(int width) {
         int keyWidth = store.keyColumns().size();
-        int width = input.flow().columns().size();
         var rows = new BatchShape(
                 RowOrder.byKey(keyWidth).thenByRow(width),
                 width,
                 store.partitionWidth(),
                 new Combine.AddWeights(),
                 keyWidth);
-        return List.of(new RowInput(input, new PartShape(rows, List.of()), List.of()));
+        return new PartShape(rows, List.of());
     }
 
     @Override
@@ -111,6 +114,11 @@ public final class IndexOperator implements StoreOperator {
         @Override
         public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
             return part.split(range, keyWidth, rows, work);
+        }
+
+        @Override
+        public byte[] anyPosition() {
+            return part.anyPosition();
         }
 
         @Override

@@ -17,6 +17,7 @@ import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,17 +29,17 @@ public final class JoinOperator implements SourceOperator {
     final JoinSide right;
 
     private final Source.Joined source;
-    private final Function<StoreId, Store> stores;
+    private final Map<StoreId, Store> stores;
     private final int leftWidth;
     private final int width;
     private final int[] wanted;
     private final BatchFilter condition;
 
     public JoinOperator(Source.Joined source, Function<StoreId, Store> stores) {
-        this(source, stores, _ -> true);
+        this(source, LookupOperator.shapesOf(source, stores), _ -> true);
     }
 
-    private JoinOperator(Source.Joined source, Function<StoreId, Store> stores, IntPredicate columns) {
+    private JoinOperator(Source.Joined source, Map<StoreId, Store> stores, IntPredicate columns) {
         this.source = source;
         this.stores = stores;
         leftWidth = source.left().columns().size();
@@ -54,7 +55,7 @@ public final class JoinOperator implements SourceOperator {
     }
 
     private JoinSide sideOf(Source.Side side, BitSet needed) {
-        return new JoinSide(side, stores.apply(side.store()), source.keyWidth(), needed);
+        return new JoinSide(side, stores.get(side.store()), source.keyWidth(), needed);
     }
 
     @Override
@@ -64,9 +65,7 @@ public final class JoinOperator implements SourceOperator {
 
     @Override
     public BitSet columnsOf(StoreId store) {
-        var columns = new BitSet();
-        Stream.of(left, right).filter(side -> side.store.equals(store)).forEach(side -> columns.or(side.storedColumns));
-        return columns;
+        return JoinSide.columnsOf(store, Stream.of(left, right));
     }
 
     @Override
@@ -76,14 +75,15 @@ public final class JoinOperator implements SourceOperator {
 
     @Override
     public BatchCursor changes(Function<StoreId, Transition> sides, WorkContext work) {
-        var ofLeft = new SideChanges(left, sides.apply(left.store), work);
-        var ofRight = new SideChanges(right, sides.apply(right.store), work);
-        return new Stages()
-                .then(ofLeft::load)
-                .then(ofRight::load)
-                .then(() -> JoinChanges.of(this, ofLeft, ofRight, work))
-                .thenRun(ofLeft::release)
-                .thenRun(ofRight::release);
+        return Derivation.orRescan(
+                this,
+                sides,
+                work,
+                held -> new JoinChanges(
+                        this,
+                        new SideChanges(left, sides.apply(left.store), held),
+                        new SideChanges(right, sides.apply(right.store), held),
+                        held));
     }
 
     boolean hasCondition() {
@@ -113,19 +113,27 @@ public final class JoinOperator implements SourceOperator {
             int[] theirs,
             int count,
             WorkContext work) {
-        if (!hasCondition() || count == 0) {
+        if (!hasCondition()) {
             return count;
         }
-        Batch passed = work.evaluate(() ->
-                condition.apply(Batch.of(count, column -> column(column, side, rows, own, partners, theirs, count))));
-        // Whoever takes the joined rows counts those.
-        work.countSteps(count - passed.size());
-        int[] kept = passed.sourceRows();
-        for (int pair = 0; pair < passed.size(); pair++) {
-            own[pair] = own[kept[pair]];
-            theirs[pair] = theirs[kept[pair]];
+        var portions = new Portions(work);
+        int kept = 0;
+        for (int from = 0; from < count; from += portions.taken()) {
+            int[] ownRest = from == 0 ? own : Arrays.copyOfRange(own, from, count);
+            int[] theirRest = from == 0 ? theirs : Arrays.copyOfRange(theirs, from, count);
+            Batch passed = portions.take(count - from, (pairs, bounded) -> {
+                Batch joined =
+                        Batch.of(pairs, column -> column(column, side, rows, ownRest, partners, theirRest, pairs));
+                return bounded.evaluate(() -> condition.apply(joined));
+            });
+            for (int index = 0; index < passed.size(); index++, kept++) {
+                own[kept] = ownRest[passed.sourceRows()[index]];
+                theirs[kept] = theirRest[passed.sourceRows()[index]];
+            }
         }
-        return passed.size();
+        // Whoever takes the joined rows counts those.
+        work.countSteps(count - kept);
+        return kept;
     }
 
     /** Joins rows of one side with rows of the other, by their indexes. If {@code partners} is null, its columns are NULL. */

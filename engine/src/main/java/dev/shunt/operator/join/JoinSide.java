@@ -1,7 +1,5 @@
 package dev.shunt.operator.join;
 
-import dev.shunt.batch.BatchShape;
-import dev.shunt.batch.Combine;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
@@ -15,10 +13,9 @@ import dev.shunt.expression.vector.VectorEvaluator;
 import dev.shunt.operator.BatchFilter;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
-import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A compiled {@link Source.Side}. Its rows are the {@link #keyWidth} columns of its key, and then the side's own columns. Those that
@@ -37,7 +34,12 @@ final class JoinSide {
     /** The store's columns that the filter and the wanted columns are made from. */
     final BitSet storedColumns = new BitSet();
 
-    private final BatchShape shape;
+    /** Those of the side's own columns that it gives, counted from 0. */
+    final int[] wanted;
+
+    /** Whether all rows pass, and each column is a stored one or a constant. */
+    final boolean onlyPicks;
+
     private final BatchFilter filter;
 
     /** For each column, the stored one that it equals, or -1. */
@@ -46,9 +48,6 @@ final class JoinSide {
     /** Null where a column is not wanted. */
     private final VectorEvaluator[] columns;
 
-    private final boolean onlyPicks;
-
-    /** @param wanted of the side's own columns, from 0 on */
     JoinSide(Source.Side side, Store of, int keyWidth, BitSet wanted) {
         this.keyWidth = keyWidth;
         store = side.store();
@@ -56,7 +55,7 @@ final class JoinSide {
         unique = (of instanceof Store.Table || of instanceof Store.Groups)
                 && of.keyColumns().size() == keyWidth;
         int width = keyWidth + side.columns().size();
-        shape = new BatchShape(keyOrder, width, 0, new Combine.AddWeights());
+        this.wanted = wanted.stream().toArray();
         var compiler = new VectorCompiler();
         filter = BatchFilter.of(side.filter(), compiler);
         storedColumns.or(Expressions.columns(side.filter()));
@@ -79,32 +78,30 @@ final class JoinSide {
         onlyPicks = !computes && filter.conditions().isEmpty();
     }
 
-    WeightedBatch project(WeightedBatch stored, WorkContext work) {
-        return project(stored, null, work).rows();
+    static BitSet columnsOf(StoreId store, Stream<JoinSide> sides) {
+        var columns = new BitSet();
+        sides.filter(side -> side.store.equals(store)).forEach(side -> columns.or(side.storedColumns));
+        return columns;
     }
 
-    /** @param keys a number for each stored row, which stays with it; or null */
-    KeyedRows project(WeightedBatch stored, int[] keys, WorkContext work) {
-        if (stored.size() == 0) {
+    /** There must be from one row to a batch of them. */
+    KeyedRows project(KeyedRows keyed) {
+        WeightedBatch stored = keyed.rows();
+        if (onlyPicks) {
+            return new KeyedRows(
+                    new WeightedBatch(compute(stored, null), stored.weights(), stored.size()), keyed.keys());
+        }
+        Batch passed = filter.apply(stored.asBatch());
+        if (passed.size() == 0) {
             return KeyedRows.EMPTY;
         }
-        work.countSteps(stored.size());
-        if (onlyPicks) {
-            return new KeyedRows(new WeightedBatch(columnsOf(stored, null), stored.weights(), stored.size()), keys);
-        }
-        return work.evaluate(() -> {
-            Batch passed = filter.apply(stored.asBatch());
-            if (passed.size() == 0) {
-                return KeyedRows.EMPTY;
-            }
-            return new KeyedRows(
-                    new WeightedBatch(columnsOf(stored, passed), WeightedBatch.weightsOf(passed), passed.size()),
-                    keys == null ? null : KeyedRows.select(keys, passed.sourceRows(), passed.size()));
-        });
+        return new KeyedRows(
+                new WeightedBatch(compute(stored, passed), WeightedBatch.weightsOf(passed), passed.size()),
+                keyed.keys() == null ? null : KeyedRows.select(keyed.keys(), passed.sourceRows(), passed.size()));
     }
 
-    /** @param passed null if all rows pass, and each column is a stored one or a constant */
-    private Vector[] columnsOf(WeightedBatch stored, Batch passed) {
+    /** @param passed null if the side {@link #onlyPicks} */
+    private Vector[] compute(WeightedBatch stored, Batch passed) {
         var result = new Vector[columns.length];
         for (int column = 0; column < result.length; column++) {
             if (picked[column] >= 0) {
@@ -122,11 +119,6 @@ final class JoinSide {
         var key = new Vector[keyWidth];
         Arrays.setAll(key, part -> stored.columns()[picked[part]]);
         return new WeightedBatch(key, null, stored.size());
-    }
-
-    /** The pieces must all have the same columns. */
-    WeightedBatch concatenate(List<WeightedBatch> pieces) {
-        return pieces.isEmpty() ? WeightedBatch.EMPTY : shape.concatenate(pieces);
     }
 
     /** The distinct keys of some of its rows, which are in order. */

@@ -15,9 +15,6 @@ import java.util.List;
  * A full join then takes the right side's rows of the range as the outer ones, and gives those that have no match.
  */
 final class JoinedRows implements StoreRows {
-    /** An outer batch that has fewer keys than this share of a full batch's rows looks them up, and does not merge. */
-    private static final int FEW_KEYS_SHARE = 32;
-
     private final JoinOperator join;
     private final JoinSide outerSide;
     private final JoinSide innerSide;
@@ -76,24 +73,18 @@ final class JoinedRows implements StoreRows {
         }
 
         BatchCursor of(StoreRows rows, List<PositionRange> ranges) {
-            WorkContext reading = work.child(work.toString(), Long.MAX_VALUE);
-            BatchCursor stored = rows.read(ranges, side.storedColumns, reading);
+
+            SideCursor stored = SideCursor.of(side, rows, ranges, work);
             boolean needsPartner = !join.showsAlone(side) || join.showsMatched();
-            PartnerCursor projected = () -> {
-                WeightedBatch batch = needsPartner && merged.isExhausted() ? null : stored.next();
-                return batch == null ? null : side.project(batch, null, work);
-            };
-            return new Stages()
-                    .then(() -> projected.flatMap(batch -> joined(batch.rows())))
-                    .thenRun(reading::close)
-                    .thenRun(merged::release);
+            PartnerCursor projected = () -> needsPartner && merged.isExhausted() ? null : stored.next();
+            return projected.flatMap(batch -> joined(batch.rows()));
         }
 
         private BatchCursor joined(WeightedBatch rows) {
             Keys keys = side.keysOf(rows);
             var held = new HeldRows(join, side, rows, keys, work);
             BatchCursor meeting;
-            if (keys.size() > work.sizes().batchRows() / FEW_KEYS_SHARE + 1) {
+            if (MergedPartners.suits(keys, work)) {
                 meeting = merged.of(keys).flatMap(givesPairs ? held::pairWith : held::matchWith);
             } else {
                 var few = new UntouchedRows(partnerSide, partners, keys, work);

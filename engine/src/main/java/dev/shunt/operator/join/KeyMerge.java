@@ -7,14 +7,28 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 
 /** Finds sorted rows among sorted keys by going through both in step. */
 final class KeyMerge {
+    /** With more, a binary search for each row is quicker. */
+    private static final int MOST_KEYS_FOR_A_ROW = 32;
+
     private KeyMerge() {}
 
     /** The keys as rows, without weights. */
     static WeightedBatch rowsOf(Keys keys) {
         return new WeightedBatch(keys.columns(), null, keys.size());
+    }
+
+    static Keys where(Keys keys, IntPredicate wanted) {
+        var kept = new int[keys.size()];
+        int count = 0;
+        for (int key = 0; key < kept.length; key++) {
+            kept[count] = key;
+            count += wanted.test(key) ? 1 : 0;
+        }
+        return keys.select(kept, count);
     }
 
     /** For each row, the index of the key that it starts with, or -1. */
@@ -25,6 +39,14 @@ final class KeyMerge {
             return found;
         }
         IntBinaryOperator order = order(rows, rowsOf(keys), keys.width());
+        if (keys.size() / MOST_KEYS_FOR_A_ROW > rows.size()) {
+            for (int row = 0, key = 0; row < found.length; row++) {
+                int sought = row;
+                key = Positions.first(key, keys.size(), each -> order.applyAsInt(sought, each) <= 0);
+                found[row] = key < keys.size() && order.applyAsInt(row, key) == 0 ? key : -1;
+            }
+            return found;
+        }
         int firstKey = Positions.first(0, keys.size(), each -> order.applyAsInt(0, each) <= 0);
         int firstRow = Positions.first(0, rows.size(), each -> order.applyAsInt(each, 0) >= 0);
         if (keys.width() == 1 && areLongsAlike(rows.columns()[0], keys.columns()[0])) {

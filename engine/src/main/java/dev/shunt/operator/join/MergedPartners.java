@@ -1,6 +1,5 @@
 package dev.shunt.operator.join;
 
-import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.Positions;
@@ -14,6 +13,9 @@ import java.util.List;
  * backwards if a key's rows are wanted again, and forwards if the keys lie far apart.
  */
 final class MergedPartners implements PartnerCursor {
+    /** Keys that are fewer than this share of a full batch are looked up instead: they are those of a short read, or hot ones. */
+    private static final int FEW_KEYS_SHARE = 32;
+
     private final JoinSide side;
     private final StoreRows stored;
     private final WorkContext work;
@@ -24,10 +26,8 @@ final class MergedPartners implements PartnerCursor {
     /** The first key that may have rows still to come. */
     private int nextKey;
 
-    private BatchCursor cursor;
-
-    /** Holds that cursor's memory, as it may be let go before its end. */
-    private WorkContext reading;
+    private SideCursor cursor;
+    private boolean ended;
 
     /** The batch in hand, or null, and the keys that it had before the side's filter. */
     private WeightedBatch rows;
@@ -48,12 +48,16 @@ final class MergedPartners implements PartnerCursor {
         this.work = work;
     }
 
-    /** No key may be less than the last one of the call before. */
+    static boolean suits(Keys keys, WorkContext work) {
+        return keys.size() > work.sizes().batchRows() / FEW_KEYS_SHARE + 1;
+    }
+
     PartnerCursor of(Keys wanted) {
+        WeightedBatch earlier = keyRows;
         keys = wanted;
         keyRows = KeyMerge.rowsOf(wanted);
         nextKey = 0;
-        if (cursor == null || (passedKeys != null && compareLast(passedKeys, 0) >= 0)) {
+        if (earlier == null || compareLast(earlier, 0) > 0 || (passedKeys != null && compareLast(passedKeys, 0) >= 0)) {
             seek();
         }
         return this;
@@ -70,27 +74,21 @@ final class MergedPartners implements PartnerCursor {
             return null;
         }
         if (rows == null) {
-            WeightedBatch batch = cursor.next();
+            KeyedRows batch = ended ? null : cursor.next();
             if (batch == null) {
-                cursor = BatchCursor.NONE;
+                ended = true;
                 exhausted = passedKeys == null || compareLast(passedKeys, keys.size() - 1) < 0;
                 return null;
             }
-            if (batch.size() == 0) {
+            if (cursor.lastStored().size() == 0) {
                 return KeyedRows.EMPTY;
             }
-            storedKeys = side.keysOfStored(batch);
-            rows = side.project(batch, work);
+            storedKeys = side.keysOfStored(cursor.lastStored());
+            rows = batch.rows();
         }
         var found = new KeyedRows(rows, KeyMerge.find(rows, keys));
         advance();
         return found;
-    }
-
-    void release() {
-        if (reading != null) {
-            reading.close();
-        }
     }
 
     private void advance() {
@@ -113,9 +111,9 @@ final class MergedPartners implements PartnerCursor {
 
     private void seek() {
         PositionRange rest = PositionRange.ALL.from(side.keyOrder.position(keyRows, nextKey));
-        release();
-        reading = work.child(work.toString(), Long.MAX_VALUE);
-        cursor = stored.read(List.of(rest), side.storedColumns, reading);
+
+        cursor = SideCursor.of(side, stored, List.of(rest), work);
+        ended = false;
         rows = null;
         passedKeys = null;
         skipped = 0;

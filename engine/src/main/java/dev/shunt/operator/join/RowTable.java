@@ -1,15 +1,17 @@
 package dev.shunt.operator.join;
 
+import dev.shunt.batch.KeyHashes;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.KeyCodec;
-import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Vector;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** A hash table of some rows, which stay in their columns. NULL equals NULL. Once it is built, any threads may search it. */
 final class RowTable {
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
     private final Vector[] columns;
+    private final RowOrder hashed;
     private final boolean asKeys;
     private final int shift;
 
@@ -19,6 +21,10 @@ final class RowTable {
     private RowTable(Vector[] columns, int size, boolean asKeys) {
         this.columns = columns;
         this.asKeys = asKeys;
+        hashed = new RowOrder(IntStream.range(0, columns.length)
+                .filter(column -> columns[column] != null)
+                .<RowOrder.Part>mapToObj(RowOrder.Exact::new)
+                .toList());
         shift = Long.numberOfLeadingZeros(size + size / 2L + 1);
         slots = new long[1 << (Long.SIZE - shift)];
         long[] hashes = hashes(columns, size);
@@ -83,34 +89,7 @@ final class RowTable {
         return Objects.equals(one.get(row), other.get(otherRow));
     }
 
-    /** Rows that are equal as keys get one hash, whichever kinds of vector hold them. It is never stored. */
-    private static long[] hashes(Vector[] columns, int size) {
-        var hashes = new long[size];
-        for (Vector column : columns) {
-            if (column instanceof Vector.Longs longs && longs.form().kind() != LongForm.Kind.NUMERIC) {
-                for (int row = 0; row < size; row++) {
-                    hashes[row] = mix(hashes[row], longs.isNull(row) ? 0 : longs.values()[row]);
-                }
-            } else if (column != null) {
-                for (int row = 0; row < size; row++) {
-                    hashes[row] = mix(hashes[row], hash(column.get(row)));
-                }
-            }
-        }
-        return hashes;
-    }
-
-    private static long hash(Object value) {
-        if (value instanceof String text) {
-            return text.hashCode();
-        }
-        Object canonical = KeyCodec.canonical(value);
-        LongForm form = LongForm.of(canonical);
-        return form == null ? Objects.hashCode(canonical) : form.toLong(canonical);
-    }
-
-    private static long mix(long hash, long value) {
-        long product = (hash + value) * GOLDEN_RATIO;
-        return product ^ (product >>> Integer.SIZE);
+    private long[] hashes(Vector[] rows, int size) {
+        return KeyHashes.of(hashed, hashed.parts().size(), new WeightedBatch(rows, null, size));
     }
 }

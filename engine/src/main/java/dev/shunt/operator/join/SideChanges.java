@@ -5,6 +5,7 @@ import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.SourceOperator;
+import dev.shunt.operator.StoreRows;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -15,6 +16,11 @@ import java.util.List;
 final class SideChanges {
     /** Less is not worth taking the pool's lock for. */
     static final long UNCHARGED_BYTES = 64 << 10;
+
+    /** For its indexes and flags. Its columns are also copied twice, though not their long values. */
+    private static final long BYTES_FOR_A_ROW = 32;
+
+    private static final int BATCHES_IN_A_STEP = 4;
 
     final JoinSide side;
     final SourceOperator.Transition store;
@@ -37,37 +43,36 @@ final class SideChanges {
 
     /** The rows are there once this cursor, which gives none, has ended. */
     BatchCursor load() {
-        BatchCursor stored = store.changes().read(List.of(PositionRange.ALL), side.storedColumns, work);
+        if (store.changes().equals(StoreRows.NONE)) {
+            return BatchCursor.NONE;
+        }
+        SideCursor stored = SideCursor.of(side, store.changes(), List.of(PositionRange.ALL), work);
         var pieces = new ArrayList<WeightedBatch>();
         return () -> {
-            WeightedBatch batch = stored.next();
-            if (batch == null) {
-                all = side.concatenate(pieces);
-                pieces.clear();
-                rows = withoutIdleUpdates(all);
-                return null;
-            }
-            WeightedBatch piece = side.project(batch, work);
-            if (piece.size() > 0) {
-                pieces.add(piece);
-                charge(piece.heapBytes());
+            for (int batches = 0; batches < BATCHES_IN_A_STEP; batches++) {
+                KeyedRows batch = stored.next();
+                if (batch == null) {
+                    all = Coalescing.concatenate(pieces);
+                    pieces.clear();
+                    rows = withoutIdleUpdates(all);
+                    return null;
+                }
+                if (batch.size() > 0) {
+                    long ofRow = BYTES_FOR_A_ROW + 2L * Long.BYTES * (side.keyWidth + side.wanted.length);
+                    charge(batch.rows().heapBytes() + batch.size() * ofRow);
+                    pieces.add(batch.rows());
+                }
             }
             return WeightedBatch.EMPTY;
         };
     }
 
-    /** Counts memory that is held until {@link #release}. */
+    /** Counts memory that is held until the context is closed. */
     void charge(long more) {
         bytes += more;
         if (bytes > UNCHARGED_BYTES) {
             memory = memory == null ? work.newReservation() : memory;
             memory.resize(bytes);
-        }
-    }
-
-    void release() {
-        if (memory != null) {
-            memory.close();
         }
     }
 
@@ -78,6 +83,11 @@ final class SideChanges {
     Keys keys() {
         keys = keys == null ? side.keysOf(rows) : keys;
         return keys;
+    }
+
+    /** The distinct values of the key's first so many columns. */
+    Keys keys(int width) {
+        return width == side.keyWidth ? keys() : Keys.ofSorted(side.keyOrder, width, rows);
     }
 
     /** An update is two neighbours of opposite weights. */

@@ -2,14 +2,22 @@ package dev.shunt.operator.join;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.WeightedBatch;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import dev.shunt.operator.BatchCursors;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Cursors one after another. Each is opened only when the one before it has ended, so it may use what that one has found. */
 final class Stages implements BatchCursor {
-    private final Queue<Supplier<BatchCursor>> waiting = new ArrayDeque<>();
-    private BatchCursor current = BatchCursor.NONE;
+    private final List<Supplier<BatchCursor>> waiting = new ArrayList<>();
+    private BatchCursor all;
+
+    /** Gives one batch, of any size. */
+    static BatchCursor only(WeightedBatch rows) {
+        Iterator<WeightedBatch> once = List.of(rows).iterator();
+        return () -> once.hasNext() ? once.next() : null;
+    }
 
     Stages then(Supplier<BatchCursor> stage) {
         waiting.add(stage);
@@ -25,12 +33,7 @@ final class Stages implements BatchCursor {
 
     @Override
     public WeightedBatch next() {
-        WeightedBatch rows = current.next();
-        while (rows == null && !waiting.isEmpty()) {
-            current = waiting.remove().get();
-            rows = current.next();
-        }
-        current = rows == null ? BatchCursor.NONE : current;
-        return rows;
+        all = all == null ? BatchCursors.inTurn(waiting) : all;
+        return all.next();
     }
 }

@@ -15,6 +15,7 @@ final class UntouchedRows {
     private final StoreRows stored;
     private final Keys keys;
     private final WorkContext work;
+    private final boolean unique;
 
     /** Both are null if none of the keys has changes. */
     private final SideChanges changes;
@@ -38,6 +39,7 @@ final class UntouchedRows {
         this.changes = changes;
         this.changedKeys = changedKeys;
         this.work = work;
+        unique = side.unique && keys.width() == side.keyWidth;
     }
 
     Probe all() {
@@ -49,11 +51,11 @@ final class UntouchedRows {
         var asked = new int[keys.size()];
         int count = 0;
         for (int key = 0; key < asked.length; key++) {
-            boolean replaced = side.unique && changes != null && changedKeys[key] >= 0;
+            boolean replaced = unique && changes != null && changedKeys[key] >= 0;
             asked[count] = key;
             count += !replaced && wantedKeys.test(key) ? 1 : 0;
         }
-        return new Probe(asked, count, side.unique ? NO_LIMIT : limit);
+        return new Probe(asked, count, unique ? NO_LIMIT : limit);
     }
 
     final class Probe implements PartnerCursor {
@@ -62,6 +64,7 @@ final class UntouchedRows {
         private final int limit;
         private final KeyedCursor cursor;
         private final Retractions retractions;
+        private final SideCursor shown = new SideCursor(side, this::nextStored, work);
 
         /** For each key, how many stored rows it has given. Null if there is no limit. */
         private final int[] given;
@@ -71,9 +74,9 @@ final class UntouchedRows {
             this.count = count;
             this.limit = limit;
             given = limit == NO_LIMIT ? null : new int[keys.size()];
-            retractions = changes == null || side.unique
+            retractions = changes == null || unique
                     ? null
-                    : Retractions.of(changes, changes.keys(), changedKeys, asked, count);
+                    : Retractions.of(changes, changes.keys(keys.width()), changedKeys, asked, count);
             if (count == 0) {
                 cursor = null;
             } else if (given == null) {
@@ -94,6 +97,11 @@ final class UntouchedRows {
 
         @Override
         public KeyedRows next() {
+            KeyedRows rows = shown.next();
+            return retractions == null || rows == null || rows.size() == 0 ? rows : retractions.subtractFrom(rows);
+        }
+
+        private KeyedRows nextStored() {
             WeightedBatch batch = cursor == null ? null : cursor.next();
             if (batch == null) {
                 return null;
@@ -107,8 +115,7 @@ final class UntouchedRows {
             for (int row = 0; given != null && row < batch.size(); row++) {
                 given[indexes[row]]++;
             }
-            KeyedRows rows = side.project(batch, indexes, work);
-            return retractions == null || rows.size() == 0 ? rows : retractions.subtractFrom(rows);
+            return new KeyedRows(batch, indexes);
         }
     }
 }

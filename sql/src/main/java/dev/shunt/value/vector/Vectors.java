@@ -46,6 +46,30 @@ public final class Vectors {
         return vector instanceof Vector.Decimals decimals ? decimals.values() : null;
     }
 
+    /** The first {@code size} values, with NULL in the rows that are flagged. The flags must not be changed afterwards. */
+    public static Vector nullWhere(boolean[] flags, Vector vector, int size) {
+        return switch (vector) {
+            case Vector.Longs(LongForm form, long[] values, boolean[] nulls) -> {
+                boolean[] either = nulls == null ? flags : Arrays.copyOf(flags, size);
+                for (int row = 0; nulls != null && row < size; row++) {
+                    either[row] |= nulls[row];
+                }
+                yield new Vector.Longs(form, values, either);
+            }
+            case Vector.Decimals(Vector.Longs values, byte[] scales) ->
+                new Vector.Decimals((Vector.Longs) nullWhere(flags, values, size), scales);
+            case Vector.Coded all -> {
+                Vector.Coded few = all.dictionary().length > Vector.MOST_ROWS ? (Vector.Coded) trimmed(all, size) : all;
+                int none = few.dictionary().length;
+                var codes = new int[size];
+                for (int row = 0; row < size; row++) {
+                    codes[row] = flags[row] ? none : few.codes()[row];
+                }
+                yield new Vector.Coded(Arrays.copyOf(few.dictionary(), none + 1), codes);
+            }
+        };
+    }
+
     /** The values from one row up to another. */
     public static Vector slice(Vector vector, int from, int until) {
         return switch (vector) {

@@ -1,24 +1,23 @@
-package dev.shunt.engine.build;
+package dev.shunt.operator;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.operator.Sequence;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Puts long work together from cursors, so that it can pause after any batch. */
-final class BatchCursors {
+public final class BatchCursors {
     private BatchCursors() {}
 
     /** Each is opened only once the one before it has ended. */
-    static BatchCursor inTurn(List<Supplier<BatchCursor>> cursors) {
+    public static BatchCursor inTurn(List<Supplier<BatchCursor>> cursors) {
         return Sequence.of(cursors, Supplier::get);
     }
 
     /** Changes each batch that has rows. */
-    static BatchCursor map(BatchCursor cursor, UnaryOperator<WeightedBatch> change) {
+    public static BatchCursor map(BatchCursor cursor, UnaryOperator<WeightedBatch> change) {
         return () -> {
             WeightedBatch rows = cursor.next();
             return rows == null || rows.size() == 0 ? rows : change.apply(rows);
@@ -26,7 +25,7 @@ final class BatchCursors {
     }
 
     /** The two take turns, so that rows which cancel come close together. */
-    static BatchCursor minus(BatchCursor after, BatchCursor before) {
+    public static BatchCursor minus(BatchCursor after, BatchCursor before) {
         var open = new ArrayDeque<>(List.of(map(before, BatchCursors::negated), after));
         return () -> {
             while (!open.isEmpty()) {

@@ -1,4 +1,4 @@
-package dev.shunt.engine.join;
+package dev.shunt.operator.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,57 @@
+package dev.shunt.operator.join;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.StoreRows;
+import dev.shunt.work.WorkContext;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The rows of a {@link Source.LookedUp} at one moment, in the order of its facts. A range of it is a range of those. */
+final class LookedUpRows implements StoreRows {
+    private final LookupPlan plan;
+    private final Map<StoreId, StoreRows> stores = new HashMap<>();
+    private final StoreRows facts;
+
+    /** Null if each cursor has its own. */
+    private final LoadedCopies shared;
+
+    LookedUpRows(LookupPlan plan, Function<StoreId, StoreRows> all, LoadedCopies shared) {
+        this.plan = plan;
+        this.shared = shared;
+        facts = all.apply(plan.facts.store);
+        plan.lookups.forEach(lookup -> stores.computeIfAbsent(lookup.side.store, all));
+    }
+
+    @Override
+    public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+        return readWithKey(ranges, 0, work);
+    }
+
+    /** Each row is followed by the first {@code keyWidth} columns of its fact's key. */
+    BatchCursor readWithKey(List<PositionRange> ranges, int keyWidth, WorkContext work) {
+        WorkContext reading = work.child(work.toString(), Long.MAX_VALUE);
+        LoadedCopies copies = shared == null ? new LoadedCopies(LoadedCopies.shareOf(reading)) : shared;
+        var finder = new StoredFinder(stores::get, copies, true, reading);
+        var portions = new Portions(reading);
+        BatchCursor rows = SideCursor.of(plan.facts, facts, ranges, reading)
+                .flatMap(batch -> portions.map(
+                        plan.start(batch.rows(), keyWidth), (some, bounded) -> plan.complete(some, finder, bounded)));
+        return new Stages().then(() -> rows).thenRun(reading::close);
+    }
+
+    @Override
+    public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
+        return facts.split(range, keyWidth, rows, work);
+    }
+
+    @Override
+    public long storedRows() {
+        return facts.storedRows();
+    }
+}
