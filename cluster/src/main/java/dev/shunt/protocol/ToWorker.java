@@ -13,8 +13,8 @@ import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.Trail;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.replica.Followers;
@@ -178,7 +178,7 @@ public interface ToWorker {
     /** Asks about the shards that the node led in its newest epoch. It changes nothing, so it needs no fence. */
     record TakeSamples(List<StoreId> stores, Depth depth) {}
 
-    record Samples(Map<ShardId, Map<StoreId, List<EntryRun>>> shards) {}
+    record Samples(Map<ShardId, Map<StoreId, List<SampledRows>>> shards) {}
 
     /** {@code histogram} is an encoded {@code KeyHistogram} of all these shards together. */
     record KeysCounted(SortedSet<ShardId> shards, byte[] histogram) {}

@@ -3,11 +3,12 @@ package dev.shunt.worker;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Depth;
-import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.work.WorkContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,10 @@ final class EpochState {
         return snapshots.keySet();
     }
 
-    List<EntryRun> sample(ShardId shard, StoreId store, Depth depth) {
-        return stores.containsKey(store) ? depth.sample(snapshots.get(shard), shard, stores.get(store)) : List.of();
+    List<SampledRows> sample(ShardId shard, StoreId store, Depth depth, WorkContext work) {
+        return stores.containsKey(store)
+                ? depth.sample(snapshots.get(shard), shard, stores.get(store), work)
+                : List.of();
     }
 
     /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */

@@ -1,15 +1,17 @@
 package dev.shunt.worker;
 
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.KeyHistogram;
 import dev.shunt.estimate.sample.KeyScan;
-import dev.shunt.estimate.sample.SampleAllowance;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,26 +72,27 @@ final class SampleService {
     }
 
     private CompletableFuture<ToWorker.Samples> sample(ToWorker.TakeSamples request) {
-        var allowance = new SampleAllowance(Runtime.getRuntime().maxMemory() / 8);
+        WorkContext work = WorkContext.ofNode(Runtime.getRuntime().maxMemory() / 8, Sizes.STANDARD)
+                .child("sampling such long rows", Long.MAX_VALUE);
         return CompletableFuture.supplyAsync(() -> new TreeSet<>(epochs.newest().shards()), threads)
                 .thenCompose(shards -> Futures.all(shards.stream()
                         .map(shard -> CompletableFuture.supplyAsync(
-                                () -> Map.entry(shard, allowance.call(() -> sample(shard, request))), threads))
+                                () -> Map.entry(shard, sample(shard, request, work)), threads))
                         .toList()))
                 .thenApply(SampleService::reply);
     }
 
-    private static ToWorker.Samples reply(List<Map.Entry<ShardId, Map<StoreId, List<EntryRun>>>> shards) {
-        var samples = new TreeMap<ShardId, Map<StoreId, List<EntryRun>>>();
+    private static ToWorker.Samples reply(List<Map.Entry<ShardId, Map<StoreId, List<SampledRows>>>> shards) {
+        var samples = new TreeMap<ShardId, Map<StoreId, List<SampledRows>>>();
         shards.forEach(shard -> samples.put(shard.getKey(), shard.getValue()));
         return new ToWorker.Samples(samples);
     }
 
-    private Map<StoreId, List<EntryRun>> sample(ShardId shard, ToWorker.TakeSamples request) {
-        var samples = new LinkedHashMap<StoreId, List<EntryRun>>();
+    private Map<StoreId, List<SampledRows>> sample(ShardId shard, ToWorker.TakeSamples request, WorkContext work) {
+        var samples = new LinkedHashMap<StoreId, List<SampledRows>>();
         request.stores()
-                .forEach(store ->
-                        samples.put(store, inNewestState(shard, state -> state.sample(shard, store, request.depth()))));
+                .forEach(store -> samples.put(
+                        store, inNewestState(shard, state -> state.sample(shard, store, request.depth(), work))));
         return samples;
     }
 
@@ -100,7 +103,7 @@ final class SampleService {
         }
         try {
             return reading.apply(state);
-        } catch (StorageException released) {
+        } catch (StorageException | WorkFailure released) {
             if (epochs.newest() == state) {
                 throw released;
             }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
@@ -150,7 +150,7 @@ final class Rehearsal implements Observer {
     private static ToWorker.Samples enlarged(ToWorker.Samples taken, Predicate<StoreId> stores, double times) {
         var shards = new LinkedHashMap<>(taken.shards());
         shards.replaceAll((_, byStore) -> {
-            var scaled = new LinkedHashMap<StoreId, List<EntryRun>>(byStore);
+            var scaled = new LinkedHashMap<StoreId, List<SampledRows>>(byStore);
             scaled.replaceAll((store, runs) -> runs.stream()
                     .map(run -> run.scaled(stores.test(store) ? times : 1))
                     .toList());

@@ -4,11 +4,11 @@ import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.planner.GraphVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Estimates the size of each table and view of a live version, from samples of all its stores. */
 public record Census(GraphVersion live) {
@@ -46,10 +46,7 @@ public record Census(GraphVersion live) {
 
     private static double bytesOf(StoreId store, Observations observed) {
         return observed.samples().get(store).stream()
-                .mapToDouble(run -> run.weight()
-                        * Stream.concat(run.keys().stream(), run.values().stream())
-                                .mapToLong(bytes -> bytes.length)
-                                .sum())
+                .mapToDouble(SampledRows::bytes)
                 .sum();
     }
 }

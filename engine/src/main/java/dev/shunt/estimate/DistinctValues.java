@@ -76,9 +76,22 @@ final class DistinctValues {
             case Source.Unit _, Source.FedValues _ -> OptionalDouble.empty();
             case Source.Stored(StoreId store) ->
                 OptionalDouble.of(surviving(new StoredColumn(store, read.index()), rows));
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp -> ofLookedUp(lookedUp, read.index(), rows);
             case Source.Joined join -> ofJoined(join, read.index(), rows);
         };
+    }
+
+    private OptionalDouble ofLookedUp(Source.LookedUp source, int column, double rows) {
+        int own = column;
+        for (Source.Side side : source.sides()) {
+            if (own < side.columns().size()) {
+                return side.columns().get(own) instanceof Expression.Column read
+                        ? OptionalDouble.of(surviving(new StoredColumn(side.store(), read.index()), rows))
+                        : OptionalDouble.empty();
+            }
+            own -= side.columns().size();
+        }
+        throw new IllegalArgumentException("There is no column " + column + " in " + source);
     }
 
     private OptionalDouble ofJoined(Source.Joined join, int column, double rows) {

@@ -9,13 +9,15 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.WindowCalls;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.GroupSample;
 import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.LookupSample;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Home;
 import dev.shunt.expression.builtin.SqlArrays;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
 final class ExpectedContents {
@@ -31,10 +34,11 @@ final class ExpectedContents {
     private static final int ENTRY_BYTES = 12;
 
     private final Scope scope;
+    private final int shards;
     private final ProvenKeys keys;
     private final DistinctValues distinct;
     private final PairCount pairs;
-    private final Map<StoreId, List<EntryRun>> runs;
+    private final Map<StoreId, List<SampledRows>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
     private final Map<Source.Joined, Sample> pairsTested = new HashMap<>();
@@ -69,6 +73,7 @@ final class ExpectedContents {
 
     ExpectedContents(Scope scope, Observations observed, Budget budget) {
         this.scope = scope;
+        shards = observed.shape().shardCount();
         runs = observed.samples();
         pairs = new PairCount(scope, this, observed, budget);
         keys = new ProvenKeys(scope);
@@ -96,7 +101,8 @@ final class ExpectedContents {
 
     /** A store that starts with rows is taken to stay as it is, but for a {@link #patch}. Any other must have been {@link #define defined}. */
     Sample of(StoreId store) {
-        return stores.computeIfAbsent(store, _ -> Sample.of(scope.store(store), heldRuns(store)));
+        return stores.computeIfAbsent(
+                store, _ -> Sample.of(scope.store(store), scope.asSampled(store), heldRuns(store)));
     }
 
     Supply of(Source source) {
@@ -104,7 +110,7 @@ final class ExpectedContents {
             case Source.Unit _ -> Supply.of(Sample.UNIT);
             case Source.Stored(StoreId store) -> Supply.of(of(store), stepsToRead(store));
             case Source.FedValues values -> Supply.of(fedValues(values));
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp -> lookUp(lookedUp);
             case Source.Joined joined -> join(joined);
         });
     }
@@ -119,7 +125,12 @@ final class ExpectedContents {
         Flow flow = input.flow();
         Sample rows = given.get(input);
         if (rows == null) {
-            rows = of(flow.source()).rows().where(flow.filter()).select(flow.columns());
+            rows = of(flow.source())
+                    .rows()
+                    .where(flow.filter())
+                    .select(flow.columns().stream()
+                            .map(column -> Home.bind(column, shards))
+                            .toList());
             given.put(input, rows);
         }
         return rows;
@@ -176,15 +187,15 @@ final class ExpectedContents {
 
     /** The entries that a store starts with. */
     double heldEntries(StoreId store) {
-        return heldRuns(store).stream().mapToDouble(EntryRun::entries).sum();
+        return heldRuns(store).stream().mapToDouble(SampledRows::rows).sum();
     }
 
     /** The mean size of those, as they are stored. */
     double heldEntryBytes(StoreId store) {
-        return heldRuns(store).stream().mapToDouble(EntryRun::bytes).sum() / Math.max(1, heldEntries(store));
+        return heldRuns(store).stream().mapToDouble(SampledRows::bytes).sum() / Math.max(1, heldEntries(store));
     }
 
-    private List<EntryRun> heldRuns(StoreId store) {
+    private List<SampledRows> heldRuns(StoreId store) {
         return scope.holderOf(store).map(runs::get).orElse(List.of());
     }
 
@@ -226,6 +237,25 @@ final class ExpectedContents {
                     return new Sample.Row(values, row.weight() * Math.sqrt(count), row.run());
                 })
                 .toList());
+    }
+
+    private Supply lookUp(Source.LookedUp source) {
+        Source.Side own = source.rows();
+        double read = of(own.store()).size();
+        double steps = read * stepsToRead(own.store());
+        Sample rows = of(own.store()).where(own.filter()).select(own.columns());
+        for (Source.Lookup lookup : source.lookups()) {
+            StoreId store = lookup.side().store();
+            var key = new Flow(source, Expression.TRUE, lookup.key(), Expression.ONE);
+            double different = distinct.among(
+                    key,
+                    rows.select(lookup.key()),
+                    IntStream.range(0, lookup.key().size()).boxed().toList());
+            rows = new LookupSample(lookup, scope.store(store), of(store)).appendedTo(rows, different);
+            read += of(store).size();
+            steps += of(store).size() * stepsToRead(store) + rows.size() * Steps.PAIR;
+        }
+        return new Supply(rows.where(source.filter()), read, steps, 0, 1, 0, 0);
     }
 
     private Supply join(Source.Joined joined) {

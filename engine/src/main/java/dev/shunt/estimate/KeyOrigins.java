@@ -220,10 +220,29 @@ final class KeyOrigins {
         return switch (input.flow().source()) {
             case Source.Unit _ -> Optional.of(new KeyHistogram());
             case Source.Stored(StoreId store) -> ofStore(store, question);
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp source when !question.exact -> ofLookedUp(source, question);
             case Source.Joined join when !question.exact -> ofJoin(join, question);
-            case Source.Joined _, Source.FedValues _ -> Optional.empty();
+            case Source.LookedUp _, Source.Joined _, Source.FedValues _ -> Optional.empty();
         };
+    }
+
+    /** The key must be of one side, whose rows are taken to be found equally often. */
+    private Optional<KeyHistogram> ofLookedUp(Source.LookedUp source, Question question) {
+        int offset = 0;
+        for (Source.Side side : source.sides()) {
+            int first = offset;
+            Optional<Question> ofSide = question.within(column -> column >= first)
+                    .flatMap(own -> own.shifted(-first).behind(side.columns(), side.filter()));
+            if (ofSide.isPresent()) {
+                return ofStore(side.store(), ofSide.get())
+                        .map(rows -> rows.resized(contents.of(source)
+                                .rows()
+                                .where(question.filter)
+                                .size()));
+            }
+            offset += side.columns().size();
+        }
+        return Optional.empty();
     }
 
     /** Rows are taken to multiply evenly in a join, unless that is on the same key. */

@@ -3,9 +3,9 @@ package dev.shunt.estimate;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.KeyHistogram;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.topology.ClusterShape;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,12 +21,13 @@ import java.util.stream.Collectors;
  * @param keys the results of the scans that {@link CostModel#scansWanted} has named
  */
 public record Observations(
-        Map<StoreId, List<EntryRun>> samples,
+        Map<StoreId, List<SampledRows>> samples,
         Traffic traffic,
         ClusterShape shape,
         long freeDiskBytes,
         Map<KeyScan, KeyHistogram> keys) {
-    public Observations(Map<StoreId, List<EntryRun>> samples, Traffic traffic, ClusterShape shape, long freeDiskBytes) {
+    public Observations(
+            Map<StoreId, List<SampledRows>> samples, Traffic traffic, ClusterShape shape, long freeDiskBytes) {
         this(samples, traffic, shape, freeDiskBytes, Map.of());
     }
 

@@ -2,7 +2,7 @@ package dev.shunt.estimate;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import java.util.HashMap;
@@ -34,17 +34,17 @@ public record RetainedState(GraphVersion version) {
         var growth = new HashMap<StoreId, Double>();
         double bytes = 0;
         for (Store store : version.dataflow().stores()) {
-            List<EntryRun> runs = observed.samples().get(store.id());
+            List<SampledRows> runs = observed.samples().get(store.id());
             double written = runs == null ? 0 : observed.traffic().of(store.id()) * version.retainMillis() / 1000;
             double entries = runs == null
                     ? 0
-                    : runs.stream().mapToDouble(EntryRun::entries).sum();
+                    : runs.stream().mapToDouble(SampledRows::rows).sum();
             double most = written / Math.max(1, entries);
             growth.put(store.id(), store instanceof Store.Table ? most : growthAbove(store, growth));
             if (retained.contains(store.id())) {
                 double held = entries < 1
                         ? BYTES_OF_A_FIRST_ENTRY
-                        : runs.stream().mapToDouble(EntryRun::bytes).sum();
+                        : runs.stream().mapToDouble(SampledRows::bytes).sum();
                 bytes += Math.min(most, growth.get(store.id())) * held;
             }
         }

@@ -164,6 +164,11 @@ public final class Scope {
         return stores.get(id);
     }
 
+    /** The shape that a store's first rows have now. */
+    Store asSampled(StoreId id) {
+        return holderOf(id).map(live::get).orElse(store(id));
+    }
+
     boolean isLive(StoreId id) {
         return live.containsKey(id);
     }
@@ -188,7 +193,8 @@ public final class Scope {
             case Source.Unit _ -> List.of();
             case Source.Stored(StoreId store) -> List.of(store);
             case Source.FedValues values -> List.of(values.store());
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp ->
+                lookedUp.sides().stream().map(Source.Side::store).distinct().toList();
             case Source.Joined joined ->
                 List.of(joined.left().store(), joined.right().store());
         };

@@ -38,8 +38,7 @@ final class RangeSplitter {
         var samples = new PriorityQueue<Sample>((one, other) -> Arrays.compareUnsigned(one.key, other.key));
         for (Run run : trace.runs()) {
             if (run.rows() > 0) {
-                long until = range.upperBound().map(end -> rowsBefore(run, end)).orElse(run.rows());
-                sample(run, rowsBefore(run, range.start()), until, samples);
+                sample(run, rowsBefore(run, range.start()), rowsThrough(run, range), samples);
             }
         }
         var parts = new ArrayList<PositionRange>();
@@ -63,6 +62,33 @@ final class RangeSplitter {
         return parts;
     }
 
+    PositionRange rangeAround(long storedRow, int count) {
+        long row = storedRow;
+        int place = 0;
+        while (row >= trace.runs().get(place).rows()) {
+            row -= trace.runs().get(place++).rows();
+        }
+        Run run = trace.runs().get(place);
+        long first = row - row % count;
+        PositionRange rest = PositionRange.ALL.from(keyAt(run, first));
+        byte[] last = keyAt(run, Math.min(run.rows(), first + count) - 1);
+        buffer.clear();
+        return rest.before(rest.after(last).start());
+    }
+
+    long rowsIn(PositionRange range) {
+        long rows = 0;
+        for (Run run : trace.runs()) {
+            rows += run.rows() == 0 ? 0 : rowsThrough(run, range) - rowsBefore(run, range.start());
+        }
+        buffer.clear();
+        return rows;
+    }
+
+    private long rowsThrough(Run run, PositionRange range) {
+        return range.upperBound().map(end -> rowsBefore(run, end)).orElse(run.rows());
+    }
+
     private long rowsBefore(Run run, byte[] position) {
         buffer.clear();
         EncodedKeys bound = EncodedKeys.of(position);
@@ -73,11 +99,14 @@ final class RangeSplitter {
 
     private void sample(Run run, long row, long until, PriorityQueue<Sample> samples) {
         if (row < until) {
-            buffer.clear();
-            int index = Positions.first(0, run.blockCount(), block -> run.rowsBefore(block + 1) > row);
-            order.writeLeading(
-                    keyWidth, run.block(index, buffer).columns(), (int) (row - run.rowsBefore(index)), scratch);
-            samples.add(new Sample(scratch.toByteArray(), run, row, until));
+            samples.add(new Sample(keyAt(run, row), run, row, until));
         }
+    }
+
+    private byte[] keyAt(Run run, long row) {
+        buffer.clear();
+        int index = Positions.first(0, run.blockCount(), block -> run.rowsBefore(block + 1) > row);
+        order.writeLeading(keyWidth, run.block(index, buffer).columns(), (int) (row - run.rowsBefore(index)), scratch);
+        return scratch.toByteArray();
     }
 }

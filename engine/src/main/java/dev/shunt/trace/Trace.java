@@ -85,6 +85,20 @@ public record Trace(BatchShape shape, List<Run> runs) {
                 : new RangeSplitter(this, keyWidth, work).split(range, Math.max(1, rows));
     }
 
+    /**
+     * The range of some neighbouring rows of one run, for sampling. Each stored row is in one such range.
+     *
+     * @param row is among them. It counts through all runs, up to {@link #storedRows}
+     */
+    public PositionRange rangeOfStoredRows(long row, int count, WorkContext work) {
+        return new RangeSplitter(this, Integer.MAX_VALUE, work).rangeAround(row, count);
+    }
+
+    /** Like {@link #storedRows}, within a range. It reads two blocks of each run. */
+    public long storedRowsIn(PositionRange range, WorkContext work) {
+        return new RangeSplitter(this, Integer.MAX_VALUE, work).rowsIn(range);
+    }
+
     /** With a run that was built elsewhere, as by a backfill. */
     public Trace attach(Run run) {
         return splice(runs.size(), runs.size(), run);

@@ -9,10 +9,10 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.estimate.sample.Depth;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyHistogram;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -21,6 +21,7 @@ import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.ShardId;
+import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -144,14 +145,14 @@ public final class EstimateRig implements AutoCloseable {
     private static Observations observe(
             EngineRig engine, Plan plan, Scope scope, Depth depth, int times, Observations.Traffic traffic) {
         int shards = engine.states().size();
-        var samples = new HashMap<StoreId, List<EntryRun>>();
+        var samples = new HashMap<StoreId, List<SampledRows>>();
         var stores = new LinkedHashSet<>(scope.sampled());
         stores.addAll(new RetainedState(plan.next()).sampled(traffic));
         for (int shard = 0; shard < shards; shard++) {
             try (StateSnapshot state = engine.states().get(shard).seal()) {
                 for (StoreId store : stores) {
-                    List<EntryRun> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
-                    depth.sample(state, new ShardId(shard), scope.store(store))
+                    List<SampledRows> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
+                    depth.sample(state, new ShardId(shard), scope.asSampled(store), WorkContext.ofQuery(_ -> {}))
                             .forEach(run -> runs.add(run.scaled(times)));
                 }
             }

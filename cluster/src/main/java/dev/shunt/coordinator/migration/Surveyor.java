@@ -6,9 +6,9 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.sample.Depth;
-import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.KeyHistogram;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
@@ -112,10 +112,10 @@ public final class Surveyor {
     }
 
     private Survey combine(List<StoreId> stores, List<ToWorker.Samples> replies) {
-        var shards = new TreeMap<ShardId, Map<StoreId, List<EntryRun>>>();
+        var shards = new TreeMap<ShardId, Map<StoreId, List<SampledRows>>>();
         replies.forEach(reply -> shards.putAll(reply.shards()));
         double scale = (double) term.shape().shardCount() / shards.size();
-        var samples = new HashMap<StoreId, List<EntryRun>>();
+        var samples = new HashMap<StoreId, List<SampledRows>>();
         for (StoreId store : stores) {
             samples.put(
                     store,

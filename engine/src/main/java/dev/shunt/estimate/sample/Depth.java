@@ -1,9 +1,10 @@
 package dev.shunt.estimate.sample;
 
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.store.StoredEntries;
-import dev.shunt.storage.StateSnapshot;
+import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.Space;
+import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,20 +32,17 @@ public record Depth(int entriesPerShard, int stride) {
     }
 
     /** The seed is fixed, so that the same state gives the same estimate. */
-    public List<EntryRun> sample(StateSnapshot state, ShardId shard, Store store) {
-        int space = store.id().number();
+    public List<SampledRows> sample(StateReader state, ShardId shard, Store store, WorkContext work) {
+        int number = store.id().number();
+        var sampler = new Sampler(store, state.traces(Space.of(store.id())), work);
         if (stride > 1) {
-            Optional<EntryRun> all = store instanceof Store.Table table
-                    ? TableSampler.whole(state, table, FEW_ENTRIES)
-                    : Sampler.whole(StoredEntries.of(state, (Store.Derived) store), space, FEW_ENTRIES);
-            if (all.isPresent() || (shard.number() + space) % stride != 0) {
+            Optional<SampledRows> all = sampler.whole(FEW_ENTRIES);
+            if (all.isPresent() || (shard.number() + number) % stride != 0) {
                 return all.stream().toList();
             }
         }
-        long seed = ((long) shard.number() << Integer.SIZE) + space;
-        List<EntryRun> runs = store instanceof Store.Table table
-                ? TableSampler.sample(state, table, entriesPerShard, seed)
-                : Sampler.sample(StoredEntries.of(state, (Store.Derived) store), space, entriesPerShard, seed);
-        return runs.stream().map(run -> run.scaled(stride)).toList();
+        return sampler.sample(entriesPerShard, ((long) shard.number() << Integer.SIZE) + number).stream()
+                .map(run -> run.scaled(stride))
+                .toList();
     }
 }

@@ -1,9 +1,7 @@
 package dev.shunt.estimate.sample;
 
-import dev.shunt.engine.row.Keys;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.KeyCodec;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
@@ -54,17 +52,12 @@ public final class KeyHistogram {
         return out.toByteArray();
     }
 
-    void add(Object[] key, long copies) {
-        rows[bucketOf(key)] += copies;
+    void add(int bucket, long copies) {
+        rows[bucket] += copies;
     }
 
-    static int bucketOf(Object[] key) {
-        return hash(key) & (BUCKETS - 1);
-    }
-
-    static int hash(Object[] key) {
-        byte[] bytes = KeyCodec.encode(key);
-        return Keys.hash(bytes, 0, bytes.length);
+    static int bucketOf(int hash) {
+        return hash & (BUCKETS - 1);
     }
 
     KeyHistogram with(GroupSketch sketch) {

@@ -1,19 +1,15 @@
 package dev.shunt.estimate.sample;
 
+import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.row.Projection;
-import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.StoreReader;
-import dev.shunt.engine.store.TableLayout;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Supervision;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,45 +29,46 @@ public record Sample(List<Row> rows) {
         }
     }
 
-    public static Sample of(Store store, List<EntryRun> runs) {
-        var columns = new BitSet();
-        columns.set(0, width(store));
-        StoreReader layout = StoreReader.of(store, columns);
+    /** A row that was drawn before its store gained columns gets values for those. */
+    public static Sample of(Store store, Store drawnFrom, List<SampledRows> runs) {
         var rows = new ArrayList<Row>();
-        for (EntryRun run : runs) {
+        for (SampledRows run : runs) {
             int first = rows.size();
-            for (Object[] row : rowsOf(run, layout)) {
-                rows.add(new Row(row, run.weight(), run.weight() == 1 ? rows.size() : first));
+            for (byte[] row : run.encoded()) {
+                rows.add(new Row(
+                        reshaped(RowCodec.decode(row), drawnFrom, store),
+                        run.weight(),
+                        run.weight() == 1 ? rows.size() : first));
             }
         }
         return new Sample(rows);
     }
 
-    private static List<Object[]> rowsOf(EntryRun run, StoreReader layout) {
-        var rows = new ArrayList<Object[]>();
-        if (layout instanceof TableLayout table) {
-            run.values().forEach(slots -> rows.add(table.row(Keys.EMPTY, slots)));
-            return rows;
-        }
-        try (RowScan scan = layout.scan(run.asState(), RowScan.Range.within(Keys.EMPTY))) {
-            while (scan.next()) {
-                rows.add(scan.row());
+    private static Object[] reshaped(Object[] row, Store from, Store to) {
+        if (to instanceof Store.Table table) {
+            Object[] slots = Arrays.copyOf(row, table.missingValues().size());
+            for (int slot = row.length; slot < slots.length; slot++) {
+                slots[slot] = table.missingValues().get(slot).value();
             }
+            return slots;
         }
-        return rows;
-    }
-
-    private static int width(Store store) {
-        return switch (store) {
-            case Store.Table table -> table.missingValues().size();
-            case Store.Groups groups ->
-                groups.keyWidth() + groups.accumulators().size();
-            case Store.Derived derived ->
-                derived.inputs().stream()
-                        .mapToInt(input -> input.flow().columns().size())
-                        .findFirst()
-                        .orElse(0);
-        };
+        if (!(from instanceof Store.Groups old && to instanceof Store.Groups groups)) {
+            return row;
+        }
+        Object[] values =
+                Arrays.copyOf(row, groups.keyWidth() + groups.accumulators().size());
+        for (int index = 0; index < groups.accumulators().size(); index++) {
+            Accumulator accumulator = groups.accumulators().get(index);
+            int column = old.keyWidth() + old.accumulators().indexOf(accumulator);
+            values[groups.keyWidth() + index] = column >= old.keyWidth()
+                    ? row[column]
+                    : switch (accumulator.kind()) {
+                        case BIGINT_TOTAL -> 0L;
+                        case NUMERIC_TOTAL -> BigDecimal.ZERO;
+                        case MINIMUM, MAXIMUM -> null;
+                    };
+        }
+        return values;
     }
 
     /** How many rows there are in all. */
@@ -124,16 +121,17 @@ public record Sample(List<Row> rows) {
     }
 
     public Sample select(List<Expression> columns) {
-        var projection = new Projection(Expression.TRUE, columns, Expression.ONE);
+        Evaluator[] evaluators = columns.stream().map(Evaluator::lenient).toArray(Evaluator[]::new);
         return new Sample(rows.stream()
-                .map(row -> new Row(project(projection, row.values), row.weight, row.run))
+                .map(row -> new Row(project(evaluators, row.values), row.weight, row.run))
                 .toList());
     }
 
     /** Counts the long values that are computed, and not those that are only passed on. */
-    private static Object[] project(Projection projection, Object[] values) {
+    private static Object[] project(Evaluator[] evaluators, Object[] values) {
         Supervision.nextRow();
-        Object[] projected = projection.project(values);
+        var projected = new Object[evaluators.length];
+        Arrays.setAll(projected, column -> evaluators[column].evaluate(values));
         for (Object value : projected) {
             long bytes = LongValues.bytesOf(value);
             if (bytes > 0 && Arrays.stream(values).noneMatch(given -> given == value)) {

@@ -1,5 +1,5 @@
 /**
- * Weighted samples of stores, and what they say of filters, groups and joins. No statistics are stored or kept up: a
- * {@link Sampler} finds both the size of a store and its sample by seeking, when a plan needs them.
+ * Weighted samples of stores, and what they say of filters, groups, lookups and joins. No statistics are kept up but the sizes of runs: a
+ * {@link Sampler} reads a store's sample from those when a plan needs it.
  */
 package dev.shunt.estimate.sample;

@@ -4,97 +4,148 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.shunt.storage.StateSnapshot;
-import dev.shunt.storage.memory.MemoryState;
-import dev.shunt.value.KeyCodec;
-import java.util.Arrays;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.operator.table.TableOperator;
+import dev.shunt.testing.Batches;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.Type;
+import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SamplerTest {
-    private static final int SPACE = 1;
     private static final int ROWS = 60_000;
-    private static final int SHARDS = 12;
+    private static final Expression.Constant NULL = new Expression.Constant(null, Type.TEXT);
+    private static final Store.Table TABLE = new Store.Table(new StoreId(1), List.of(0, 1), List.of(NULL, NULL));
+
+    private final WorkContext work = WorkContext.ofNode(1 << 30, Sizes.STANDARD);
+    private Map<String, Trace> state = Map.of();
 
     @Test
-    void givesASmallSpaceWhole() {
-        List<EntryRun> runs = Sampler.sample(filled(90, row -> new Object[] {row}), SPACE, 100, 1);
-        assertThat(runs).singleElement().satisfies(run -> {
-            assertThat(run.keys()).hasSize(90);
-            assertThat(run.weight()).isEqualTo(1);
-        });
+    void givesASmallStoreWhole() {
+        write(LongStream.range(0, 120), id -> EngineRig.upsert(TABLE, id, 0L));
+        write(LongStream.range(90, 120), id -> EngineRig.delete(TABLE, id, 0L));
+
+        assertThat(sample(100))
+                .singleElement()
+                .returns(1.0, SampledRows::weight)
+                .returns(90.0, SampledRows::rows);
     }
 
     @Test
-    void stopsAtItsAllowanceOfLongEntries() {
-        StateSnapshot longKeys = filled(90, row -> new Object[] {row, "x".repeat(100_000)});
-        StateSnapshot shortKeys = filled(ROWS, row -> new Object[] {row});
-
-        assertThatThrownBy(() -> new SampleAllowance(1 << 20).call(() -> Sampler.sample(longKeys, SPACE, 100, 1)))
-                .hasMessageContaining("too long to be sampled");
-        assertThat(new SampleAllowance(0).call(() -> Sampler.sample(shortKeys, SPACE, 100, 1)))
+    void stopsAtItsAllowanceOfLongRows() {
+        WorkContext tight = work.child("a sample", 4 << 20);
+        write(LongStream.range(0, ROWS), id -> EngineRig.upsert(TABLE, id, "x"));
+        assertThat(new Sampler(TABLE, state, work.child("a sample", 0)).sample(100, 1))
                 .isNotEmpty();
+
+        state = Map.of();
+        write(LongStream.range(0, 90), id -> EngineRig.upsert(TABLE, id, "x".repeat(100_000)));
+        assertThatThrownBy(() -> new Sampler(TABLE, state, tight).sample(100, 1))
+                .isInstanceOf(WorkFailure.OutOfMemory.class);
     }
 
     @Test
     void findsTheSizeWhateverTheKeysAreLike() {
         var random = new Random(1);
         Map<String, LongFunction<Object[]>> shapes = Map.of(
-                "serial", row -> new Object[] {row},
-                "scattered", _ -> new Object[] {random.nextLong()},
-                "two far ranges", row -> new Object[] {row % 10 == 0 ? row : row + (1L << 50)},
-                "text with a long prefix", row -> new Object[] {"https://example.org/customers/" + row},
-                "one hot prefix", row -> new Object[] {row % 2 == 0 ? 7 : row % 1000, row},
-                "squares", row -> new Object[] {row * row});
+                "serial", row -> new Object[] {row, 0L},
+                "scattered", _ -> new Object[] {random.nextLong(), 0L},
+                "two far ranges", row -> new Object[] {row % 10 == 0 ? row : row + (1L << 50), 0L},
+                "text with a long prefix", row -> new Object[] {"https://example.org/customers/" + row, 0L},
+                "one hot prefix", row -> new Object[] {row % 2 == 0 ? 7 : row % 1000, row});
         new TreeMap<>(shapes).forEach((shape, key) -> {
-            StateSnapshot state = filled(ROWS, key);
-            List<EntryRun> runs = IntStream.range(0, SHARDS)
-                    .mapToObj(seed -> Sampler.sample(state, SPACE, 100, seed))
-                    .flatMap(List::stream)
-                    .toList();
-            assertThat(runs.stream().mapToDouble(SamplerTest::entries).sum() / SHARDS)
+            state = Map.of();
+            write(
+                    LongStream.range(0, ROWS).filter(row -> row % 7 != 0),
+                    row -> EngineRig.upsert(TABLE, key.apply(row)));
+            write(
+                    LongStream.range(0, ROWS).filter(row -> row % 7 == 0),
+                    row -> EngineRig.upsert(TABLE, key.apply(row)));
+            List<SampledRows> runs = sample(100);
+
+            assertThat(runs.stream().mapToDouble(SampledRows::rows).sum())
                     .as(shape)
-                    .isCloseTo(ROWS, withinPercentage(25));
-            assertThat(runs.stream().mapToInt(run -> run.keys().size()).sum() / SHARDS)
+                    .isCloseTo(ROWS, withinPercentage(1));
+            assertThat(runs.stream().mapToInt(run -> run.encoded().size()).sum())
                     .as(shape)
-                    .isLessThan(500);
+                    .isLessThanOrEqualTo(100);
         });
     }
 
     @Test
     void drawsFromTheWholeRangeOfKeys() {
-        byte[] lastTenth = KeyCodec.encode(new Object[] {ROWS * 9L / 10});
-        double late = Sampler.sample(filled(ROWS, row -> new Object[] {row}), SPACE, 1_000, 1).stream()
-                .filter(run -> Arrays.compareUnsigned(run.keys().getFirst(), lastTenth) >= 0)
-                .mapToDouble(SamplerTest::entries)
-                .sum();
-        assertThat(late).isCloseTo(ROWS / 10.0, withinPercentage(25));
+        write(LongStream.range(0, ROWS), id -> EngineRig.upsert(TABLE, id, 0L));
+
+        assertThat(rows(sample(1_000), id -> id >= ROWS * 9L / 10)).isCloseTo(ROWS / 10.0, withinPercentage(10));
     }
 
     @Test
-    void takesAKeyThatManyOthersBeginWith() {
-        StateSnapshot state = filled(1_000, row -> row == 0 ? new Object[] {7L} : new Object[] {7L, row});
+    void weightsAllowForDeletionsThatAreNotYetMerged() {
+        write(LongStream.range(0, 100_000), id -> EngineRig.upsert(TABLE, id, 0L));
+        write(
+                LongStream.range(0, 100_000).filter(id -> id < 50_000 ? id % 4 != 0 : id % 10 == 0),
+                id -> EngineRig.delete(TABLE, id, 0L));
 
-        assertThat(Sampler.sample(state, SPACE, 100, 1).stream()
-                        .mapToDouble(SamplerTest::entries)
-                        .sum())
-                .isCloseTo(1_000, withinPercentage(50));
+        List<SampledRows> runs = sample(800);
+
+        assertThat(rows(runs, id -> id < 50_000)).isCloseTo(12_500, withinPercentage(8));
+        assertThat(rows(runs, id -> id >= 50_000)).isCloseTo(45_000, withinPercentage(4));
     }
 
-    private static double entries(EntryRun run) {
-        return run.weight() * run.keys().size();
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 5_000})
+    void aRankingStandsOnlyForTheRowsWithinItsLimit(int partitionRows) {
+        var ranking = new Store.Ranking(
+                new StoreId(2), 1, RankKind.ROW_NUMBER, List.of(), OptionalLong.of(2), List.of(), Optional.empty());
+        var shape = new BatchShape(RowOrder.byKey(1).thenByRow(2), 2, 1, new Combine.AddWeights());
+        WeightedBatch rows = Batches.of(LongStream.range(0, ROWS)
+                .mapToObj(id -> Batches.Weighted.of(1, id / partitionRows, id))
+                .toList());
+
+        List<SampledRows> runs =
+                new Sampler(ranking, Map.of("rows", Trace.empty(shape).insert(rows, work)), work).sample(400, 1);
+
+        assertThat(rows(runs, _ -> true)).isCloseTo(2.0 * ROWS / partitionRows, withinPercentage(5));
+        assertThat(runs.stream().mapToDouble(SampledRows::storedRows).sum()).isCloseTo(ROWS, withinPercentage(1));
     }
 
-    private static StateSnapshot filled(int rows, LongFunction<Object[]> key) {
-        var state = new MemoryState();
-        state.create(SPACE);
-        LongStream.range(0, rows).forEach(row -> state.put(SPACE, KeyCodec.encode(key.apply(row)), new byte[0]));
-        return state.seal();
+    private void write(LongStream ids, LongFunction<RowChange> change) {
+        var table = new TableOperator(TABLE);
+        state = table.attach(state, table.additions(ids.mapToObj(change).toList(), work), RunStore.HEAP, work)
+                .after();
+    }
+
+    private List<SampledRows> sample(int wanted) {
+        return new Sampler(TABLE, state, work).sample(wanted, 1);
+    }
+
+    private static double rows(List<SampledRows> runs, LongPredicate wanted) {
+        return Sample.of(TABLE, TABLE, runs).rows().stream()
+                .filter(row -> wanted.test((Long) row.values()[0]))
+                .mapToDouble(Sample.Row::weight)
+                .sum();
     }
 }

@@ -1,0 +1,73 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.value.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Sampled rows, each followed by what one lookup finds for it. Two small samples seldom share a key, so a key that the store's sample
+ * lacks gets some other row of it, as long as the store has enough rows for all keys.
+ */
+public final class LookupSample {
+    /** Some keys of a large store find nothing, though no sample can tell which. */
+    private static final double LEAST_UNMATCHED = 0.01;
+
+    private final Source.Lookup lookup;
+    private final Sample stored;
+    private final List<Object[]> found = new ArrayList<>();
+    private final Map<List<Object>, Object[]> foundByKey = new HashMap<>();
+    private final Object[] nothing;
+
+    public LookupSample(Source.Lookup lookup, Store store, Sample stored) {
+        this.lookup = lookup;
+        this.stored = stored;
+        nothing = new Object[lookup.side().columns().size()];
+        List<Integer> keyColumns = store.keyColumns()
+                .subList(
+                        lookup.referrers().isPresent() ? 1 : 0,
+                        store.keyColumns().size());
+        Sample passes = stored.select(List.of(lookup.side().filter()));
+        Sample columns = stored.select(lookup.side().columns());
+        for (int row = 0; row < stored.rows().size(); row++) {
+            Object[] values = stored.rows().get(row).values();
+            found.add(
+                    Boolean.TRUE.equals(passes.rows().get(row).values()[0])
+                            ? columns.rows().get(row).values()
+                            : nothing);
+            foundByKey.put(
+                    canonical(keyColumns.stream().map(column -> values[column]).toArray()), found.getLast());
+        }
+    }
+
+    /** @param keys how many different ones the rows have */
+    public Sample appendedTo(Sample rows, double keys) {
+        double matched = stored.isWhole() ? 0 : Math.min(1 - LEAST_UNMATCHED, stored.size() / Math.max(1, keys));
+        var joined = new ArrayList<Sample.Row>();
+        for (Sample.Row key : rows.select(lookup.key()).rows()) {
+            Object[] own = rows.rows().get(joined.size()).values();
+            Object[] values = Arrays.copyOf(own, own.length + nothing.length);
+            System.arraycopy(find(canonical(key.values()), matched), 0, values, own.length, nothing.length);
+            joined.add(new Sample.Row(values, key.weight(), key.run()));
+        }
+        return new Sample(joined);
+    }
+
+    private Object[] find(List<Object> key, double matched) {
+        if (key.contains(null) || foundByKey.containsKey(key)) {
+            return key.contains(null) ? nothing : foundByKey.get(key);
+        }
+        var random = new SplittableRandom(Arrays.hashCode(KeyCodec.encode(key)));
+        return random.nextDouble() < matched ? found.get(random.nextInt(found.size())) : nothing;
+    }
+
+    private static List<Object> canonical(Object[] key) {
+        Arrays.setAll(key, column -> KeyCodec.canonical(key[column]));
+        return Arrays.asList(key);
+    }
+}
