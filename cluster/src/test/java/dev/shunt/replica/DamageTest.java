@@ -376,12 +376,12 @@ class DamageTest {
         rig.write(0, ROWS);
         rig.checkpoint(B);
         Rig.flipMiddleByte(rig.files(A, Rig.RUNS).getFirst());
-        rig.write(ROWS, 2 * ROWS);
+        rig.delete(100, ROWS);
         rig.checkpoint(B);
         rig.state.seal().close();
 
         eventually(() -> assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse());
-        assertRows(rig.lead(B), SPACE, 2 * ROWS);
+        assertRows(rig.lead(B), SPACE, 100);
     }
 
     @Test

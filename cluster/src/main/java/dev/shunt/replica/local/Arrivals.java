@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -51,6 +52,11 @@ public final class Arrivals {
 
     public synchronized void expect(Manifest manifest) {
         expected.computeIfAbsent(manifest, _ -> files.pin(manifest.files()));
+        // On a full disk, the files of an attempt that failed must make room for the next.
+        expected().stream()
+                .filter(other -> other.id().precedes(manifest.id())
+                        && other.id().number() >= manifest.id().number())
+                .forEach(this::forget);
     }
 
     synchronized List<Manifest> expected() {
@@ -72,7 +78,7 @@ public final class Arrivals {
     }
 
     private synchronized void forget(Manifest manifest) {
-        expected.remove(manifest).close();
+        Optional.ofNullable(expected.remove(manifest)).ifPresent(Pin::close);
     }
 
     /** Keeps a file that the leader sends before any checkpoint names it. */

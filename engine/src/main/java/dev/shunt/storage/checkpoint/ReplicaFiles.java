@@ -36,6 +36,9 @@ public final class ReplicaFiles {
     private static final String INSTALLED = "installed";
     private static final Pattern STAGED = Pattern.compile("g(\\d{1,18})n(\\d{1,18})\\.staged");
 
+    /** The next checkpoint waits for an install, so a larger file is left to the scrub. It was checked as it came. */
+    private static final long MOST_BYTES_READ_AGAIN = 16 << 20;
+
     private final Folder folder;
     private final CheckedFiles checked;
     private final Listener listener;
@@ -265,7 +268,9 @@ public final class ReplicaFiles {
             List<RunFile> files = manifests.get(name).files();
             // They stay even if their manifest now proves damaged.
             files.forEach(file -> inherited.add(file.name()));
-            files.stream().filter(file -> !old.contains(file)).forEach(this::verify);
+            files.stream()
+                    .filter(file -> !old.contains(file) && file.bytes() <= MOST_BYTES_READ_AGAIN)
+                    .forEach(this::verify);
             readManifest(name);
         }
         if (isWhole(name, id)) {

@@ -20,8 +20,8 @@ import java.util.function.ToIntFunction;
  * checkpoints do not pile up behind a merge that takes a minute. For one thread at a time.
  */
 final class FileMerges {
-    /** After a failure, as for want of room. */
-    private static final int SEALS_OF_REST = 50;
+    /** For so long after a failure, as for want of room, only smaller merges are tried. */
+    private static final int SEALS_OF_CAUTION = 200;
 
     private final FileMaker files;
     private final StateResources resources;
@@ -38,7 +38,8 @@ final class FileMerges {
         final Set<Space> candidates = new LinkedHashSet<>();
 
         volatile MergeJob job;
-        int rest;
+        long mostRunBytes = Long.MAX_VALUE;
+        int cautiousSeals;
 
         Lane(Executor executor) {
             this.executor = executor;
@@ -62,7 +63,7 @@ final class FileMerges {
 
     /** Safe from any thread. */
     boolean hasResults() {
-        return lanes.stream().map(lane -> lane.job).anyMatch(job -> job != null && job.hasSucceeded());
+        return lanes.stream().map(lane -> lane.job).anyMatch(job -> job != null && job.isDone());
     }
 
     void collect(Set<Space> spaces, Consumer<Replacements> taker) {
@@ -72,7 +73,9 @@ final class FileMerges {
                     lane.job = null;
                     job.inputs().forEach(busy::remove);
                     job.replacements().ifPresentOrElse(taker, () -> {
-                        lane.rest = SEALS_OF_REST;
+                        lane.mostRunBytes =
+                                job.inputs().mapToLong(Run::bytes).max().orElseThrow() / 2;
+                        lane.cautiousSeals = SEALS_OF_CAUTION;
                         spaces.forEach(this::reconsider);
                     });
                 }
@@ -85,9 +88,11 @@ final class FileMerges {
             spaces.keySet().forEach(this::reconsider);
         }
         for (Lane lane : lanes) {
-            if (lane.rest > 0) {
-                lane.rest--;
-            } else if (lane.job == null && !lane.candidates.isEmpty()) {
+            if (lane.cautiousSeals > 0 && --lane.cautiousSeals == 0) {
+                lane.mostRunBytes = Long.MAX_VALUE;
+                lane.candidates.addAll(spaces.keySet());
+            }
+            if (lane.job == null && !lane.candidates.isEmpty()) {
                 List<Merge> merges = choose(lane, spaces);
                 if (!merges.isEmpty()) {
                     lane.job = new MergeJob(merges, files, resources, lane.executor);
@@ -97,7 +102,7 @@ final class FileMerges {
     }
 
     private List<Merge> choose(Lane lane, Map<Space, SpaceContents> spaces) {
-        long mostRunBytes = lane == small ? resources.smallBytes() / 4 : Long.MAX_VALUE;
+        long mostRunBytes = Math.min(lane.mostRunBytes, lane == small ? resources.smallBytes() / 4 : Long.MAX_VALUE);
         ToIntFunction<Run> holders =
                 run -> run instanceof FileRun filed && run.bytes() <= mostRunBytes && !busy.contains(run)
                         ? usage.holders(filed)
@@ -114,7 +119,7 @@ final class FileMerges {
             }
         }
         for (FileRun run : usage.toMove(resources.smallBytes())) {
-            if (room > 0) {
+            if (room > 0 && run.bytes() <= mostRunBytes) {
                 room -= take(lane, Merge.move(run), chosen);
             }
         }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** Carries out some merges of runs in files, in the background, into one new file. */
@@ -64,13 +63,9 @@ final class MergeJob implements AutoCloseable {
         return results.isDone();
     }
 
-    boolean hasSucceeded() {
-        return results.state() == Future.State.SUCCESS;
-    }
-
     /** For one that is done. Empty if the disk has failed it, which costs nothing but time. */
     Optional<Replacements> replacements() {
-        return !hasSucceeded() && results.exceptionNow() instanceof WorkFailure
+        return results.isCompletedExceptionally() && results.exceptionNow() instanceof WorkFailure
                 ? Optional.empty()
                 : Optional.of(new Replacements(merges, results.join()));
     }

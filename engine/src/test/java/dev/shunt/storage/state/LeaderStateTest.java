@@ -1,0 +1,93 @@
+package dev.shunt.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.storage.DiskShortage;
+import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.testing.Batches;
+import dev.shunt.testing.Batches.Weighted;
+import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.work.WorkContext;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LeaderStateTest {
+    private static final Space TABLE = Space.of(new StoreId(1));
+    private static final Space BUFFER = new Space(new StoreId(1), "buffer");
+    private static final Trace EMPTY = Trace.empty(new BatchShape(RowOrder.byKey(1), 2, 1, new Combine.KeepLatest()));
+
+    private final WorkContext work = WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD);
+    private final Random random = new Random(1);
+    private final AtomicLong freeDiskBytes = new AtomicLong(Long.MAX_VALUE);
+    private final MemoryState state = new MemoryState()
+            .copy(new StateResources(Sizes.STANDARD, Runnable::run, Runnable::run, freeDiskBytes::get));
+
+    @Test
+    void aBufferKeepsItsTombstonesThroughMerges() {
+        write(TABLE, 0, 40, 1);
+        for (int key = 0; key < 30; key++) {
+            write(BUFFER, key, key + 1, -1);
+            if (key % 5 == 4) {
+                state.checkpoint();
+            }
+        }
+        assertThat(trace(BUFFER).runs()).hasSizeLessThan(8);
+        assertThat(Batches.rows(
+                        trace(TABLE).plus(trace(BUFFER), work).scan(PositionRange.ALL, Batches.allColumns(), work)))
+                .hasSize(10);
+    }
+
+    @Test
+    void onAFullDiskCheckpointsGoOnAndMergesWaitForRoom() {
+        freeDiskBytes.set(1 << 20);
+        for (int key = 0; key < 10; key++) {
+            write(TABLE, key, key + 1, 1);
+            state.checkpoint();
+        }
+        assertThat(trace(TABLE).runs()).hasSize(10);
+
+        freeDiskBytes.set(1 << 30);
+        for (int epoch = 0; epoch < 250; epoch++) {
+            state.seal().close();
+        }
+        assertThat(trace(TABLE).runs()).hasSize(1);
+    }
+
+    @Test
+    void aLargeRunLeavesTheLogItsRoom() {
+        freeDiskBytes.set(1 << 20);
+        try (RunStore runs = state.runs()) {
+            RunStore.Output output = runs.create(EMPTY.shape(), work);
+            assertThatThrownBy(() -> output.add(rows(0, 100_000, 1)))
+                    .satisfies(failure -> assertThat(DiskShortage.of(failure)).contains(DiskShortage.RESERVE_REACHED));
+        }
+    }
+
+    private void write(Space space, int from, int until, long weight) {
+        state.put(space, Map.of("rows", trace(space).insert(rows(from, until, weight), work)));
+        state.seal().close();
+    }
+
+    private WeightedBatch rows(int from, int until, long weight) {
+        return Batches.of(LongStream.range(from, until)
+                .mapToObj(key -> Weighted.of(weight, key, random.nextLong()))
+                .toList());
+    }
+
+    private Trace trace(Space space) {
+        return state.traces(space).getOrDefault("rows", EMPTY);
+    }
+}
