@@ -1,11 +1,14 @@
 package dev.shunt.operator.group;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.work.WorkContext;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -22,10 +25,26 @@ public final class FedValues {
     /** Of the groups' state; or of their additions, for the changes. Weights may be negative. */
     public StoreRows rows(Map<String, Trace> traces) {
         Trace values = traces.get(part);
-        return values == null
-                ? StoreRows.NONE
-                : (ranges, columns, work) -> values.read(ranges, columns, work)
+        if (values == null) {
+            return StoreRows.NONE;
+        }
+        return new StoreRows() {
+            @Override
+            public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
+                return values.read(ranges, columns, work)
                         .flatMap(rows -> BatchCursor.of(withCanonicalKeys(rows), rows.size()));
+            }
+
+            @Override
+            public List<PositionRange> split(PositionRange range, int parts, long rows, WorkContext work) {
+                return values.split(range, parts, rows, work);
+            }
+
+            @Override
+            public long storedRows() {
+                return values.storedRows();
+            }
+        };
     }
 
     private WeightedBatch withCanonicalKeys(WeightedBatch rows) {

@@ -1,0 +1,86 @@
+package dev.shunt.expression.vector;
+
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.SampleTable;
+import dev.shunt.value.Timestamp;
+import dev.shunt.value.Type;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Prints the nanoseconds that some formulas take for a row, in batches and row by row. */
+final class KernelBenchmark {
+    private static final int ROWS = Vector.MOST_ROWS;
+    private static final int BATCHES = 500;
+    private static final List<String> FORMULAS = List.of(
+            "round(m * (100 - i) * 0.01, 2)",
+            "round(100 * m / nullif(n, 0), 1)",
+            "ceil(greatest(m, l * 1.0 / j) * 2) * 0.5",
+            "CASE WHEN i < 50 THEN m ELSE 0 END + coalesce(n, 0)",
+            "ts + i * INTERVAL '1 minute'",
+            "extract(hour FROM ts) IN (7, 19)");
+
+    private KernelBenchmark() {}
+
+    static void main() {
+        for (String sql : FORMULAS) {
+            Expression formula = SampleTable.parse(sql);
+            time(sql, formula);
+            time("  its check", new Expression.Call(Function.FAILURE_OF, List.of(formula), Type.TEXT));
+        }
+    }
+
+    private static void time(String name, Expression formula) {
+        var random = new Random(1);
+        List<Object[]> rows = Stream.generate(() -> row(random)).limit(ROWS).toList();
+        var columns = new Vector[rows.getFirst().length];
+        Arrays.setAll(
+                columns,
+                column -> Vectors.of(rows.stream().map(row -> row[column]).toArray(), ROWS));
+        VectorEvaluator inBatches = VectorEvaluator.of(formula);
+        Evaluator byRow = Evaluator.lenient(formula);
+        System.out.printf(
+                "%-55s %6.1f %6.1f%n",
+                name,
+                nanosOfRow(() -> inBatches.evaluate(Batch.of(ROWS, column -> columns[column]))),
+                nanosOfRow(() -> rows.forEach(byRow::evaluate)));
+    }
+
+    /** The first columns of {@link SampleTable}, with ordinary values. */
+    private static Object[] row(Random random) {
+        return new Object[] {
+            null,
+            null,
+            null,
+            random.nextLong(100),
+            random.nextLong(4000, 6000),
+            random.nextLong(1_000_000),
+            BigDecimal.valueOf(random.nextLong(100_000), 2),
+            BigDecimal.valueOf(random.nextLong(10_000), 2),
+            null,
+            null,
+            null,
+            null,
+            new Timestamp(random.nextLong(1L << 50))
+        };
+    }
+
+    private static double nanosOfRow(Runnable batch) {
+        long best = Long.MAX_VALUE;
+        for (int round = 0; round < 10; round++) {
+            long start = System.nanoTime();
+            for (int each = 0; each < BATCHES; each++) {
+                batch.run();
+            }
+            best = Math.min(best, System.nanoTime() - start);
+        }
+        return (double) best / BATCHES / ROWS;
+    }
+}
