@@ -26,7 +26,6 @@ import dev.shunt.trace.Trace;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
-import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,13 +46,13 @@ final class JoinRig {
     private final WorkContext writing;
     final WorkContext work;
 
-    JoinRig(Sizes sizes, long memory) {
-        this(sizes, memory, WorkMonitor.NONE);
-    }
+    /** How often its cursors were asked for a batch. */
+    long calls;
 
-    JoinRig(Sizes sizes, long memory, WorkMonitor monitor) {
+    JoinRig(Sizes sizes, long memory) {
+
         writing = WorkContext.ofNode(Long.MAX_VALUE, sizes);
-        work = writing.child("the join", memory, monitor);
+        work = writing.child("the join", memory);
     }
 
     static Expression column(int index) {
@@ -62,6 +61,12 @@ final class JoinRig {
 
     static List<Expression> columns(int... indexes) {
         return IntStream.of(indexes).mapToObj(JoinRig::column).toList();
+    }
+
+    static BitSet set(int... members) {
+        var set = new BitSet();
+        IntStream.of(members).forEach(set::set);
+        return set;
     }
 
     static Expression less(Expression left, Expression right) {
@@ -148,6 +153,7 @@ final class JoinRig {
 
     private BatchCursor bounded(BatchCursor cursor) {
         return () -> {
+            calls++;
             WeightedBatch batch = cursor.next();
             assertThat(batch == null ? 0 : batch.size())
                     .isLessThanOrEqualTo(work.sizes().batchRows());
