@@ -96,6 +96,10 @@ final class FailureKernel {
     }
 
     private static boolean failsByItself(Call call) {
+        if (call.type().kind() == Type.Kind.NUMERIC
+                && List.of(Function.ADD, Function.SUBTRACT, Function.MULTIPLY).contains(call.function())) {
+            return false;
+        }
         FunctionDescriptor descriptor = call.function().descriptor();
         return descriptor.failure() != FunctionDescriptor.Failure.NEVER || descriptor.canOutgrowLimit();
     }

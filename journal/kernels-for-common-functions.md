@@ -1,0 +1,39 @@
+# Kernels for the common functions
+
+## The problem
+`ROUND`, `CEIL`, `GREATEST`, `NULLIF` and decimal division had no kernel, so a price formula cost as much in batches as row by row: 250 against 260 ns in the
+owner's prototype. Three more gaps showed on reading the code:
+
+- A view's check, `FAILURE_OF(formula)`, ran the row evaluator on every row, however fast the formula itself was.
+- `COALESCE(amount, 0)` has the scale 2 in some rows and 0 in others. One long form cannot hold that, so the column became `BigDecimal`s, and so did all that was computed from it.
+- `TIMESTAMPTZ` had no long form.
+
+## Decisions
+**A quotient is enclosed, not computed.** PostgreSQL gives it 16 or more digits, at a scale that differs by row, and that fits no long. But reports round it. `QuotientBounds` carries
+a lower and an upper bound, four decimals finer than the result, through sums, products, `GREATEST` and `LEAST`. Where both round alike that is the answer, and the row evaluator decides the rest.
+The prototype kept exact fractions instead. Those are wrong on a boundary, as `1 / 3.0 * 3` is 0.99999999999999999999 in SQL and its `FLOOR` is 0. Bounds need no rule for that.
+
+**A check looks for new NULLs.** A failed call is NULL. So only a row in which a call made a NULL out of other values can have failed, and only those go to the row evaluator.
+My first version let any NULL operand of a fused kernel explain the NULL. `VectorEvaluatorTest` showed that `NULL + INTERVAL '2 days' * 2^63` does fail.
+It now compares the check of every formula too, and 40,000 random ones were clean.
+
+**`Vector.Decimals`** holds the digits at one scale, and each row's own scale beside them. Groups use it to show totals in their canonical form. The alternative was a
+scale in each accumulator, which the planner often does not know.
+
+**A dear operand is computed only for the rows that reach it.** Epochs now use kernels too, so `a AND f(b)` must not stop on a value too large for a row where `a` is false.
+An operand that has kernels all the way down is still computed for all rows, as selecting costs more.
+
+## Numbers
+`KernelBenchmark`, ns a row, the best of ten rounds in one run each, on a busy machine where the row evaluator's own times varied by 40%.
+
+| Formula | In batches, before | After | Its check, before | After |
+|---|--:|--:|--:|--:|
+| `round(m * (100 - i) * 0.01, 2)` | 24 | 9 | 70 | 12 |
+| `round(100 * m / nullif(n, 0), 1)` | 49 | 17 | 48 | 7 |
+| `ceil(greatest(m, l * 1.0 / j) * 2) * 0.5` | 140 | 37 | 174 | 3 |
+| `CASE WHEN i < 50 THEN m ELSE 0 END + coalesce(n, 0)` | 95 | 30 | 51 | 1 |
+| `ts + i * INTERVAL '1 minute'` | 85 | 3 | 96 | 5 |
+| `extract(hour FROM ts) IN (7, 19)` | 65 | 10 | 41 | 5 |
+
+A `CASE` of mixed scales is no faster than the row evaluator (27 ns), as it builds its result twice. Text functions, a quotient that nothing rounds, and intervals as values still go
+row by row, once for each distinct value if they have one input.
