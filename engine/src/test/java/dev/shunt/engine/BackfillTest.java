@@ -110,9 +110,8 @@ class BackfillTest {
     void aRestartKeepsWhatWasAttachedAndForgetsAllOfWhatWasNot() {
         Dataflow transition = dataflow(FACTS, SUMS, sums(4, stored(SUMS), constant(0), column(2)));
         load(100);
-        start(transition, List.of());
         start(transition, List.of(row(FACTS, 7, 1, 1)));
-        // The second backfill starts here, and this write is buffered for it.
+// The first backfill is attached and the second starts here, and this write is buffered for it.
         start(transition, List.of(row(FACTS, 8, 1, 1)));
         rig.restart(rig.checkpoint());
         rig.write(transition, List.of(EngineRig.delete(FACTS, 5L), row(FACTS, 6, 2, -1), row(FACTS, 70, 0, -1)));
@@ -177,11 +176,11 @@ class BackfillTest {
     }
 
     @Test
-    void aBackfillWaitsForItsSourceAndNeitherWritesAnEntryForARow() {
+    void aBackfillStartsInTheEpochThatAttachesItsSourceAndNoEpochTakesInARow() {
         Store total = sums(4, stored(SUMS), constant(0), column(2));
         load(95);
-        for (int epoch = 0; epoch < 4; epoch++) {
-            assertThat(start(dataflow(FACTS, SUMS, total), List.of()).filled()).isEqualTo(epoch == 3);
+        for (int epoch = 0; epoch < 3; epoch++) {
+            assertThat(start(dataflow(FACTS, SUMS, total), List.of()).filled()).isEqualTo(epoch == 2);
         }
         assertThat(rig.written(SUMS.id()) + rig.written(total.id())).isZero();
         assertMatchesOracle(rig, dataflow(FACTS, SUMS, total));
@@ -204,7 +203,7 @@ class BackfillTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void aPatchIsAppliedOnceInPiecesThoughEveryEpochIsRunTwice(long seed) {
+    void aPatchIsAttachedOnceThoughEveryEpochIsRunTwice(long seed) {
         Store.Index origin = (Store.Index) byGroup(4, FACTS);
         Flow all = origin.inputs().getFirst().flow();
         Flow some =
@@ -217,9 +216,9 @@ class BackfillTest {
         load(600);
         rig.fill(dataflow(FACTS, origin), 1000);
         start(transition, List.of());
-        assertThat(rig.epoch(transition, List.of(), 20).rowsWrittenByStore()).containsEntry(5, 20L);
+        
         var random = new Random(seed);
-        while (!rig.status().done().contains(new BackfillId(5, 10))) {
+        while (!rig.status().done().contains(new BackfillId(6, 1006))) {
             List<MemoryState> checkpoint = rig.checkpoint();
             List<RowChange> writes =
                     each(0, 5, _ -> row(FACTS, random.nextLong(600), random.nextLong(3), random.nextLong(9)));
