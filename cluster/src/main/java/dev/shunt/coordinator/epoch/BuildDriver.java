@@ -52,11 +52,6 @@ final class BuildDriver {
         this.pace = pace;
     }
 
-    /** Whether a new generation would cost some backfill its last range, or its sort. */
-    boolean isComputing() {
-        return status.computing();
-    }
-
     /** The order for an epoch without writes, if the backfills need one and it is their turn. They must not all be done. */
     Optional<BuildOrder> nextEpoch(BuildPace.Waiting waiting) {
         boolean needed = status.wantsEpoch()

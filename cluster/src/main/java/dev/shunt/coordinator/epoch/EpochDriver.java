@@ -144,8 +144,10 @@ final class EpochDriver {
         return builds.stream().anyMatch(build -> build.isOf(running) && !build.hasWorkLeft());
     }
 
+    /** A backfill has work to lose between its stages too, so only a recorded checkpoint of the whole build counts. */
     boolean isNotBuilding() {
-        return fills.filter(BuildDriver::isComputing).isEmpty();
+        return term.state().journal().filling().stream()
+                .allMatch(running -> running.progress().finished());
     }
 
     /** A large load is computed out of the way of other writes, and must not count against them. */

@@ -1,0 +1,46 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A node that has returned gets its leaders back in a new generation. No fault forces that, so it must cost no work. */
+class LeadersMoveBackTest {
+    static Stream<Arguments> returns() {
+        return LongStream.range(0, Long.getLong("simulation.seeds", 8))
+                .boxed()
+                .flatMap(seed -> Stream.of(Change.IN_PLACE, Change.QUICK_ROLL_UP, Change.FORK, Change.GREEN)
+                        .map(change -> Arguments.of(seed, change)));
+    }
+
+    @ParameterizedTest(name = "seed {0}: {1}")
+    @MethodSource("returns")
+    void noRowOfAMigrationIsReadTwice(long seed, Change change) {
+        Rehearsal rehearsal = change.rehearsal(seed);
+        SimulatedCluster cluster = rehearsal.cluster;
+        World world = rehearsal.world;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        cluster.crash(victim);
+        world.runFor(ofSeconds(10));
+        cluster.revive(victim);
+        world.runFor(ofMillis(250 * (seed % 8)));
+
+        MigrationReport report = rehearsal.migrate(change.target());
+
+        assertThat(report.work()).isNotEmpty().allMatch(work -> work.rowsRedone() == 0);
+        assertThat(rehearsal.rowsScanned()).isEqualTo(rehearsal.rowsSaved());
+        world.runUntil(
+                "the node lead again",
+                Calm.PATIENCE,
+                () -> cluster.state().generation().leaders().contains(victim));
+    }
+}
