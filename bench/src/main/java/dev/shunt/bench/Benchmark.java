@@ -128,6 +128,8 @@ public final class Benchmark {
                 changeSeconds = applyChanges(List.of(writers, readers), machine.disk());
                 changing = TimeSpan.since(steady.endNanos());
             }
+            long stopped = changing.endNanos();
+            traffic.unsentAt(stopped).forEach(due -> observer.unsent(new TimeSpan(due, stopped)));
             observer.awaitAllWrites();
             return new Report(
                     setup,
@@ -136,8 +138,8 @@ public final class Benchmark {
                     List.of(Report.Times.of("Shunt", buildSeconds, changeSeconds)),
                     List.copyOf(costs),
                     List.copyOf(readsAfterSwap),
-                    observer.phase(steady),
-                    observer.phase(changing),
+                    observer.phase(steady, settings.rate),
+                    observer.phase(changing, settings.rate),
                     machine.usage(cpuBefore, cpuAfter, steady),
                     observer.answers());
         }

@@ -19,6 +19,11 @@ public final class Routines implements AutoCloseable {
         void run(Connection connection) throws SQLException;
     }
 
+    /** One that is told when its turn was due, by {@link System#nanoTime}. */
+    interface TimedTask {
+        void run(Connection connection, long dueNanos) throws SQLException;
+    }
+
     private static final int ANSWER_TIMEOUT_MILLIS = 120_000;
 
     /** There may be no other node to move to. */
@@ -36,12 +41,16 @@ public final class Routines implements AutoCloseable {
 
     /** Keeps to a fixed schedule, so turns that are missed are made up for. */
     public void every(Duration interval, Duration firstDelay, Task task) throws SQLException {
+        every(interval, firstDelay, (connection, _) -> task.run(connection));
+    }
+
+    void every(Duration interval, Duration firstDelay, TimedTask task) throws SQLException {
         var line = new Line(connect());
         threads.add(Thread.ofPlatform().daemon().start(() -> {
             try (line) {
                 long due = System.nanoTime() + firstDelay.toNanos();
                 for (; !closed.await(due - System.nanoTime(), TimeUnit.NANOSECONDS); due += interval.toNanos()) {
-                    task.run(line.connection());
+                    task.run(line.connection(), due);
                 }
             } catch (SQLException | InterruptedException | RuntimeException e) {
                 failure.compareAndSet(null, e);

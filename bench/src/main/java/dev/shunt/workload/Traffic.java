@@ -8,16 +8,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 
 /** Writes at a steady rate from several connections, to a graph that has {@link Marks}. */
 public final class Traffic {
-    /** An acknowledged transaction. The times are those of {@link System#nanoTime}, and span any retries. */
-    public record Commit(int writer, long number, int changes, long sentNanos, long acknowledgedNanos) {}
+    /** An acknowledged transaction. The times are those of {@link System#nanoTime}. A writer that was held up sent it later than it was due. */
+    public record Commit(int writer, long number, int changes, long dueNanos, long acknowledgedNanos) {}
 
     private static final int MOST_WRITERS = 16;
     private static final int RATE_PER_WRITER = 250;
@@ -31,6 +33,7 @@ public final class Traffic {
     private final int changesPerTransaction;
     private final Duration interval;
     private final List<TransactionSeries> writers;
+    private final Map<Integer, Long> lastDueNanos = new ConcurrentHashMap<>();
 
     public Traffic(Workload workload, long seed, int changesPerSecond) {
         if (changesPerSecond < 1) {
@@ -57,14 +60,22 @@ public final class Traffic {
         }
         for (int i = 0; i < writers.size(); i++) {
             int writer = i;
-            routines.every(interval, interval.multipliedBy(writer).dividedBy(writers.size()), connection -> {
+            routines.every(interval, interval.multipliedBy(writer).dividedBy(writers.size()), (connection, due) -> {
                 Transaction transaction = writers.get(writer).next(changesPerTransaction);
-                long sent = System.nanoTime();
+                lastDueNanos.put(writer, due);
                 commit(connection, transaction);
                 listener.accept(
-                        new Commit(writer, transaction.number(), transaction.changes(), sent, System.nanoTime()));
+                        new Commit(writer, transaction.number(), transaction.changes(), due, System.nanoTime()));
             });
         }
+    }
+
+    /** When each transaction was due that the writers had yet to send as they were stopped. */
+    public LongStream unsentAt(long stoppedNanos) {
+        long step = interval.toNanos();
+        return lastDueNanos.values().stream()
+                .flatMapToLong(
+                        last -> LongStream.iterate(last + step, due -> due - stoppedNanos < 0, due -> due + step));
     }
 
     /** Brings the lasting totals of the first rows up to date. Call it once, after the writers have stopped. */

@@ -1,6 +1,7 @@
 package dev.shunt.bench.measure;
 
 import dev.shunt.bench.report.Report.Answers;
+import dev.shunt.bench.report.Report.ReadFailure;
 import dev.shunt.workload.Routines;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -8,7 +9,9 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks invariants, and collects what any reader finds wrong. */
@@ -18,6 +21,7 @@ final class Findings {
     private static final int MOST_KEPT = 20;
 
     private final List<String> wrong = new ArrayList<>();
+    private final Map<String, Long> readFailures = new LinkedHashMap<>();
     private long invariantsChecked;
     private long failedReads;
 
@@ -34,7 +38,13 @@ final class Findings {
             if (!saysCatchingUp(statement.getWarnings())) {
                 judge(invariant, values);
             }
+        } catch (SQLException e) {
+            throw naming(invariant, e);
         }
+    }
+
+    static SQLException naming(String query, SQLException error) {
+        return new SQLException(error.getMessage() + ", in: " + query, error.getSQLState(), error);
     }
 
     /** Counts the errors that a client would retry, and lets the others end the run. */
@@ -46,7 +56,7 @@ final class Findings {
                 if (!WORTH_RETRYING.contains(String.valueOf(e.getSQLState()))) {
                     throw new SQLException("a read failed: " + e.getMessage(), e.getSQLState(), e);
                 }
-                countFailure();
+                countFailure(e);
             }
         };
     }
@@ -58,7 +68,14 @@ final class Findings {
     }
 
     synchronized Answers answers() {
-        return new Answers(invariantsChecked, failedReads, 0, List.copyOf(wrong));
+        return new Answers(
+                invariantsChecked,
+                failedReads,
+                readFailures.entrySet().stream()
+                        .map(failure -> new ReadFailure(failure.getKey(), failure.getValue()))
+                        .toList(),
+                0,
+                List.copyOf(wrong));
     }
 
     private synchronized void judge(String invariant, List<String> values) {
@@ -68,8 +85,12 @@ final class Findings {
         }
     }
 
-    private synchronized void countFailure() {
+    private synchronized void countFailure(SQLException error) {
         failedReads++;
+        String reason = error.getSQLState() + " " + error.getMessage();
+        if (readFailures.size() < MOST_KEPT || readFailures.containsKey(reason)) {
+            readFailures.merge(reason, 1L, Long::sum);
+        }
     }
 
     private static boolean saysCatchingUp(SQLWarning warning) {

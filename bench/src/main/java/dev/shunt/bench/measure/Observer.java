@@ -60,10 +60,17 @@ public final class Observer {
         }
     }
 
-    public Report.Phase phase(TimeSpan window) {
+    /** A transaction that was due and never sent has waited at least until the writers stopped. */
+    public void unsent(TimeSpan wait) {
+        writes.acknowledgements.add(wait);
+    }
+
+    public Report.Phase phase(TimeSpan window, int askedRate) {
         return new Report.Phase(
                 window.seconds(),
-                writes.changesPerSecond(window),
+                writes.rate.over(window),
+                writes.rate.lowestWithin(window),
+                writes.rate.holds(askedRate, window),
                 writes.lags.within(window),
                 writes.acknowledgements.within(window),
                 pointReads.within(window),
@@ -90,6 +97,8 @@ public final class Observer {
             long start = System.nanoTime();
             statement.execute();
             return TimeSpan.since(start);
+        } catch (SQLException e) {
+            throw Findings.naming(sql, e);
         }
     }
 }

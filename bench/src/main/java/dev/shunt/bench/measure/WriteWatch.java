@@ -11,12 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Times each transaction until its acknowledgement, and from then until a view shows it. */
+/** Times each transaction from when it was due until its acknowledgement, and from then until a view shows it. */
 final class WriteWatch {
     final Samples acknowledgements = new Samples();
     final Samples lags = new Samples();
 
-    private final List<Commit> commits = new ArrayList<>();
+    final HeldRate rate = new HeldRate();
     private final List<Commit> unseen = new ArrayList<>();
     private final Findings findings;
     private Map<Integer, Long> shown = Map.of();
@@ -26,9 +26,9 @@ final class WriteWatch {
     }
 
     synchronized void acknowledged(Commit commit) {
-        commits.add(commit);
+        rate.add(commit);
         unseen.add(commit);
-        acknowledgements.add(new TimeSpan(commit.sentNanos(), commit.acknowledgedNanos()));
+        acknowledgements.add(new TimeSpan(commit.dueNanos(), commit.acknowledgedNanos()));
     }
 
     /** For a connection that never writes, since one that does is always shown its own commits. */
@@ -45,14 +45,6 @@ final class WriteWatch {
 
     synchronized int unseen() {
         return unseen.size();
-    }
-
-    synchronized double changesPerSecond(TimeSpan window) {
-        return commits.stream()
-                        .filter(commit -> window.contains(commit.acknowledgedNanos()))
-                        .mapToDouble(Commit::changes)
-                        .sum()
-                / window.seconds();
     }
 
     private synchronized void saw(Map<Integer, Long> progress) {

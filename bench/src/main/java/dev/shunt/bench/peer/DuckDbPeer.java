@@ -16,6 +16,13 @@ import java.util.ServiceLoader;
 public final class DuckDbPeer implements PeerDatabase {
     private static final String URL = "jdbc:duckdb:memory:bench";
 
+    /** Functions of PostgreSQL's that it lacks. Only its time counts, so the commonest patterns of to_char are enough. */
+    private static final String MACROS = """
+            CREATE MACRO date_bin(stride, source, origin) AS time_bucket(stride, source, origin);
+            CREATE MACRO to_char(moment, pattern) AS strftime(moment,
+              replace(replace(replace(replace(replace(replace(pattern,
+                'YYYY', '%Y'), 'MM', '%m'), 'DD', '%d'), 'HH24', '%H'), 'MI', '%M'), 'SS', '%S'))""";
+
     private final int threads;
     private final Driver driver;
     /** The database lasts as long as any connection to it. */
@@ -28,6 +35,9 @@ public final class DuckDbPeer implements PeerDatabase {
                 .findFirst()
                 .orElseThrow(() -> new IOException(jar + " holds no JDBC driver"));
         keeper = open(0);
+        try (Statement statement = keeper.createStatement()) {
+            statement.execute(MACROS);
+        }
     }
 
     @Override
@@ -70,7 +80,15 @@ public final class DuckDbPeer implements PeerDatabase {
 
     @Override
     public String recompute(String view, String rest) {
-        return "CREATE OR REPLACE TABLE " + rest;
+        return "CREATE OR REPLACE TABLE " + inItsDialect(rest);
+    }
+
+    /** It has no substring by a pattern, and does not name a series' column after its alias. */
+    private static String inItsDialect(String sql) {
+        return sql.replaceAll(
+                        "(?i)\\bsubstring\\(([\\w.]+)\\s+FROM\\s+('[^']*\\([^']*')\\)", "regexp_extract($1, $2, 1)")
+                .replaceAll(
+                        "(?i)\\b((?:FROM|JOIN)\\s+generate_series\\([^()]*\\)\\s+AS\\s+(\\w++))(?!\\s*\\()", "$1($2)");
     }
 
     @Override

@@ -58,9 +58,16 @@ public record Report(
         }
     }
 
+    /**
+     * @param lowestChangesPerSecond over any ten seconds
+     * @param heldRate whether writers got 99% of the rate that was asked for, and 95% in every ten seconds
+     * @param acknowledgement from when each transaction was due
+     */
     public record Phase(
             double seconds,
             double changesPerSecond,
+            double lowestChangesPerSecond,
+            boolean heldRate,
             Latency lag,
             Latency acknowledgement,
             Latency pointRead,
@@ -72,7 +79,19 @@ public record Report(
     public record Usage(double nodeCores, double driverCores, long peakResidentBytes, long peakDiskBytes) {}
 
     /** {@code failedReads} met an error that a client may retry, so they are not wrong. */
-    public record Answers(long invariantsChecked, long failedReads, int tablesVerified, List<String> wrong) {}
+    public record Answers(
+            long invariantsChecked,
+            long failedReads,
+            List<ReadFailure> readFailures,
+            int tablesVerified,
+            List<String> wrong) {}
+
+    public record ReadFailure(String reason, long reads) {}
+
+    /** If not, the times to live were taken under less traffic than the setup names. */
+    public boolean heldRate() {
+        return steady.heldRate && (changes.isEmpty() || changing.heldRate);
+    }
 
     public Report withPeer(Times peer) {
         List<Times> more = Stream.concat(times.stream(), Stream.of(peer)).toList();
@@ -82,7 +101,7 @@ public record Report(
     public Report withVerified(int tables, List<String> differences) {
         List<String> wrong =
                 Stream.concat(answers.wrong.stream(), differences.stream()).toList();
-        var verified = new Answers(answers.invariantsChecked, answers.failedReads, tables, wrong);
+        var verified = new Answers(answers.invariantsChecked, answers.failedReads, answers.readFailures, tables, wrong);
         return new Report(setup, load, changes, times, costs, readsAfterSwap, steady, changing, usage, verified);
     }
 }

@@ -44,6 +44,9 @@ public final class ReportTable {
         add(
                 "%s: %,d rows, %,d changes/s, %d nodes, seed %d%n",
                 setup.workload(), setup.rows(), setup.rate(), setup.nodes(), setup.seed());
+        if (!report.heldRate()) {
+            add("RATE NOT HELD: these times were taken under less traffic than that.%n");
+        }
         if (load.seconds() > 0) {
             add("Loaded in %.1f s (%,.0f rows/s). ", load.seconds(), load.rowsPerSecond());
         }
@@ -144,6 +147,8 @@ public final class ReportTable {
         trafficRow("Traffic", phase -> phase.equals(report.steady()) ? "steady" : "during the changes");
         trafficRow("Seconds", phase -> format("%.0f", phase.seconds()));
         trafficRow("Changes/s held", phase -> format("%,.0f", phase.changesPerSecond()));
+        trafficRow("  Lowest in 10 s", phase -> format("%,.0f", phase.lowestChangesPerSecond()));
+        trafficRow("  As asked", phase -> phase.heldRate() ? "yes" : "NO");
         trafficRow("Latency, ms", _ -> format("%8s%8s%8s", "p50", "p99", "worst"));
         trafficRow("  Lag", phase -> percentiles(phase.lag()));
         trafficRow("  Acknowledgement", phase -> percentiles(phase.acknowledgement()));
@@ -173,6 +178,7 @@ public final class ReportTable {
                 answers.tablesVerified(),
                 answers.failedReads(),
                 answers.wrong().size());
+        answers.readFailures().forEach(failure -> add("Failed %,d times: %s%n", failure.reads(), failure.reason()));
         answers.wrong().forEach(wrong -> add("WRONG: %s%n", wrong));
     }
 
