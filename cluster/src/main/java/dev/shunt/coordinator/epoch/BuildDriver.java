@@ -41,11 +41,6 @@ final class BuildDriver {
         rangeFrom = term.loop().now();
     }
 
-    /** Whether a new generation would cost some backfill its last range. */
-    boolean isComputing() {
-        return agreed.computing();
-    }
-
     /** If they need none, it sees to it that the coordinator hears when they do. They must not all be done. */
     boolean needsEpoch() {
         boolean needed = agreed.waiting() > 0 || !agreed.computing() || isRangeOver();
