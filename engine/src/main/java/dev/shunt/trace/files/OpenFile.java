@@ -18,6 +18,9 @@ final class OpenFile {
 
     /** Returns false if the file has to be opened again, as after another reader was interrupted. */
     boolean tryRead(long offset, byte[] into, int at, int length) throws IOException {
+        if (BlockCache.tryRead(this, offset, into, at, length)) {
+            return true;
+        }
         ByteBuffer buffer = ByteBuffer.wrap(into, at, length);
         try {
             while (buffer.hasRemaining()) {
@@ -25,6 +28,7 @@ final class OpenFile {
                     throw new EOFException();
                 }
             }
+            BlockCache.put(this, offset, into, at, length);
             return true;
         } catch (ClosedByInterruptException e) {
             throw e;
