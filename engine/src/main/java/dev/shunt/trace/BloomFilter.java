@@ -32,8 +32,9 @@ final class BloomFilter {
         }
     }
 
-    boolean mayContain(long hash) {
-        return (bitsOf(hash) & ~words[wordOf(hash)]) == 0;
+    /** None if the key may be there. */
+    long lackingBits(long hash) {
+        return bitsOf(hash) & ~words[wordOf(hash)];
     }
 
     private int wordOf(long hash) {

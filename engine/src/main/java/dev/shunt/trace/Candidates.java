@@ -8,22 +8,27 @@ final class Candidates {
     final int[] indexes;
     final int[] blocks;
     int count;
+    private final long[] lacking;
 
     Candidates(Keys keys, int capacity) {
         this.keys = keys;
         indexes = new int[capacity];
         blocks = new int[capacity];
+        lacking = new long[capacity];
     }
 
     /** Moves those from one place up to another that pass a filter to {@code target}, and returns where they end. */
     int filter(BloomFilter filter, int keyWidth, int from, int until, int target) {
         long[] hashes = keys.hashes(keyWidth);
+        // Two loops, as the filter's cache misses overlap only while no store's address depends on them.
+        for (int place = from; place < until; place++) {
+            lacking[place] = filter.lackingBits(hashes[indexes[place]]);
+        }
         int kept = target;
         for (int place = from; place < until; place++) {
-            int key = indexes[place];
-            indexes[kept] = key;
+            indexes[kept] = indexes[place];
             blocks[kept] = blocks[place];
-            kept += filter.mayContain(hashes[key]) ? 1 : 0;
+            kept += lacking[place] == 0 ? 1 : 0;
         }
         return kept;
     }

@@ -113,9 +113,7 @@ public abstract class PackedRun extends Run {
 
     @Override
     void prefetch(int[] blocks, int from, int until) {
-        if (blocks[until - 1] - blocks[from] < 2) {
-            return;
-        }
+
         RunIndex index = index();
         var offsets = new long[until - from];
         var lengths = new int[until - from];

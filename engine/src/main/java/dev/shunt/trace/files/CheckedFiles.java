@@ -60,6 +60,8 @@ public final class CheckedFiles {
             return io.run();
         } catch (NoSuchFileException _) {
             throw damage(file, "it is missing");
+        } catch (MappedFile.UnreadablePage _) {
+            throw damage(file, "it has shrunk, or the disk cannot read it");
         } catch (EOFException _) {
             throw damage(file, "it ends too soon");
         } catch (IOException e) {

@@ -15,10 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A folder that exists. A file whose blocks have been read stays open until it is deleted or replaced. */
+/** A folder that exists. A file whose blocks have been read stays mapped until it is deleted or replaced. */
 public final class DiskFolder implements Folder {
     private final Path path;
-    private final Map<String, OpenFile> open = new ConcurrentHashMap<>();
+    private final Map<String, MappedFile> open = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public DiskFolder(Path path) {
@@ -88,24 +88,36 @@ public final class DiskFolder implements Folder {
 
     @Override
     public void readBlock(String name, long offset, byte[] into, int at, int length) throws IOException {
-        OpenFile file = open.get(name);
-        while (file == null || !file.tryRead(offset, into, at, length)) {
-            file = reopen(name, file);
+        MappedFile file = open.get(name);
+        if (file == null || offset + length > file.size()) {
+            file = map(name, offset + length);
+        }
+        while (!file.tryRead(offset, into, at, length)) {
+            file = map(name, offset + length);
         }
     }
 
-    private synchronized OpenFile reopen(String name, OpenFile stale) throws IOException {
-        if (open.get(name) == stale) {
+    @Override
+    public void willRead(String name, long[] offsets, int[] lengths, int count) {
+        MappedFile file = open.get(name);
+        if (file != null) {
+            file.prefetch(offsets, lengths, count);
+        }
+    }
+
+    /** A file that was too short when it was last mapped is mapped again. */
+    private synchronized MappedFile map(String name, long neededBytes) throws IOException {
+        MappedFile file = open.get(name);
+        if (file == null || file.size() < neededBytes) {
             forget(name);
+            file = new MappedFile(path().resolve(name));
+            open.put(name, file);
         }
-        if (!open.containsKey(name)) {
-            open.put(name, new OpenFile(path().resolve(name)));
-        }
-        return open.get(name);
+        return file;
     }
 
     private synchronized void forget(String name) {
-        OpenFile file = open.remove(name);
+        MappedFile file = open.remove(name);
         if (file != null) {
             file.close();
         }

@@ -37,10 +37,7 @@ public final class FileRun extends PackedRun {
         for (int block = 0; block < count; block++) {
             offsets[block] += saved.offset();
         }
-        files.reading(name, () -> {
-            files.folder().willRead(name, offsets, lengths, count);
-            return null;
-        });
+        files.folder().willRead(name, offsets, lengths, count);
     }
 
     @Override

@@ -35,7 +35,7 @@ public interface Folder {
     }
 
     /** Says that the first {@code count} of these blocks are about to be read, so that they can be fetched side by side. */
-    default void willRead(String name, long[] offsets, int[] lengths, int count) throws IOException {}
+    default void willRead(String name, long[] offsets, int[] lengths, int count) {}
 
     /** Atomically replaces any file of the new name. */
     void rename(String from, String to) throws IOException;

@@ -1,0 +1,106 @@
+package dev.shunt.trace.files;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A file that any threads read through memory. See journal/run-format.md for how that compares with {@code pread}. */
+final class MappedFile {
+    /** Touching a few blocks takes longer than this only if some had to come from the disk. */
+    private static final long SLOW_NANOS = 100_000;
+
+    /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
+    private static final int COLD_CALLS = 16;
+
+    private static final int STRIDE = Integer.getInteger("ts", 1024);
+
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment bytes;
+
+    /** Threads may lose each other's writes to these. */
+    private int coldCalls;
+
+    private int touched;
+
+    MappedFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
+    }
+
+    /** As it was when it was mapped. */
+    long size() {
+        return bytes.byteSize();
+    }
+
+    /** Returns false if this has been closed. */
+    boolean tryRead(long offset, byte[] into, int at, int length) throws IOException {
+        if (offset + length > size()) {
+            throw new EOFException();
+        }
+        try {
+            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, at, length);
+            deliverFault();
+            return true;
+        } catch (IllegalStateException _) {
+            return false;
+        } catch (InternalError _) {
+            throw new UnreadablePage();
+        }
+    }
+
+    /** Java has no prefetch, but loads that nothing waits for do as well. Any trouble is left for the reads to find. */
+    void prefetch(long[] offsets, int[] lengths, int count) {
+        if (offsets[count - 1] + lengths[count - 1] > size()) {
+            return;
+        }
+        boolean cold = coldCalls > 0;
+        for (int block = 0; cold && block < count; block++) {
+            ReadAhead.request(bytes.address() + offsets[block], lengths[block]);
+        }
+        long start = System.nanoTime();
+        try {
+            touch(offsets, lengths, count);
+            deliverFault();
+        } catch (IllegalStateException | InternalError _) {
+            return;
+        }
+        if (cold || System.nanoTime() - start > SLOW_NANOS) {
+            coldCalls = cold ? coldCalls - 1 : COLD_CALLS;
+        }
+    }
+
+    private void touch(long[] offsets, int[] lengths, int count) {
+        int sum = touched;
+        for (int block = 0; block < count; block++) {
+            for (int at = 0; at < Math.min(lengths[block], 4096); at += STRIDE) {
+                sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + at);
+            }
+            sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + lengths[block] - 1);
+        }
+        touched = sum;
+    }
+
+    /**
+     * A page that cannot be read, as the disk fails or the file has shrunk, becomes an InternalError. Compiled code gets that only at
+     * the thread's next safepoint, wherever that is. Returning from a native method is one, and this is the cheapest such method.
+     */
+    @SuppressWarnings("ReturnValueIgnored")
+    private void deliverFault() {
+        var _ = Thread.holdsLock(this);
+    }
+
+    /** Gives back the disk space of a deleted file at once. A read that is under way fails, and does not crash. */
+    void close() {
+        arena.close();
+    }
+
+    /** A part of a file could not be brought into memory. */
+    static final class UnreadablePage extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+}
