@@ -302,7 +302,7 @@ class OverrunTest {
             @Override
             public void writing(int space) {
                 if (stores.test(space)) {
-                    throw StoreFailure.indivisible(List.of(new StoreId(space)), "one row takes too long");
+                    throw StoreFailure.indivisible(List.of(new StoreId(space)), "it changes too many of its rows");
                 }
             }
         });

@@ -87,6 +87,7 @@ final class Backfills {
             }
         }
         attached = new Attached(all, done);
+        builder.announce();
         Map<StoreId, RowFailure> failures = new LinkedHashMap<>();
         Map<Integer, Long> written = new TreeMap<>();
         for (ShardReport report : reports) {

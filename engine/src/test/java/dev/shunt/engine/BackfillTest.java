@@ -111,7 +111,7 @@ class BackfillTest {
         Dataflow transition = dataflow(FACTS, SUMS, sums(4, stored(SUMS), constant(0), column(2)));
         load(100);
         start(transition, List.of(row(FACTS, 7, 1, 1)));
-// The first backfill is attached and the second starts here, and this write is buffered for it.
+        // The first backfill is attached and the second starts here, and this write is buffered for it.
         start(transition, List.of(row(FACTS, 8, 1, 1)));
         rig.restart(rig.checkpoint());
         rig.write(transition, List.of(EngineRig.delete(FACTS, 5L), row(FACTS, 6, 2, -1), row(FACTS, 70, 0, -1)));
@@ -216,7 +216,7 @@ class BackfillTest {
         load(600);
         rig.fill(dataflow(FACTS, origin), 1000);
         start(transition, List.of());
-        
+
         var random = new Random(seed);
         while (!rig.status().done().contains(new BackfillId(6, 1006))) {
             List<MemoryState> checkpoint = rig.checkpoint();

@@ -24,17 +24,17 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Function;
+import dev.shunt.planner.wiring.Stores;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.RandomSizes;
-import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,8 +50,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PatchBackfillTest {
     private static final int FORK = 100;
     private static final Store.Index INDEX = byGroup(3, FACTS);
-    private static final Store.Index JOINED =
-            index(4, flow(joined(JoinKind.FULL, INDEX, OTHERS), columns(0, 1, 3)));
+    private static final Store.Index JOINED = index(4, flow(joined(JoinKind.FULL, INDEX, OTHERS), columns(0, 1, 3)));
     private static final Store.Groups MAXIMA =
             groups(5, stored(JOINED), column(0), Accumulator.Kind.MAXIMUM, column(1));
     private static final Store.Groups VALUES =
@@ -76,7 +75,17 @@ class PatchBackfillTest {
     private int rows;
 
     @ParameterizedTest(name = "{1} of {0} rows, seed {2}")
-    @CsvSource({"400,3,1", "400,3,2", "400,20,3", "400,20,4", "400,300,5", "400,400,6", "400,0,7", "20000,50,0", "20000,15000,0"})
+    @CsvSource({
+        "400,3,1",
+        "400,3,2",
+        "400,20,3",
+        "400,20,4",
+        "400,300,5",
+        "400,400,6",
+        "400,0,7",
+        "20000,50,0",
+        "20000,15000,0"
+    })
     void everyForkIsRightThoughRowsChangeAndGenerationsEnd(int all, int patched, long seed) {
         if (seed > 0) {
             rig = EngineRig.inMemory(2, 3, seed).sized(RandomSizes.tiny(seed));
@@ -103,7 +112,9 @@ class PatchBackfillTest {
 
         EpochOutcome outcome = rig.fill(transition(10), Long.MAX_VALUE);
 
-        assertThat(rig.rowsRead() - read).as("the patch's own scan, and little more").isLessThan(rows + 5_000);
+        assertThat(rig.rowsRead() - read)
+                .as("the patch's own scan, and little more")
+                .isLessThan(rows + 5_000);
         assertThat(outcome.rowsChanged()).isZero();
         assertThat(outcome.rowsWrittenByStore()).containsEntry(FORK + 3, 10L);
         assertThat(outcome.rowsWrittenByStore().values()).allMatch(written -> written < 100);
@@ -142,7 +153,10 @@ class PatchBackfillTest {
             var inputs = new ArrayList<>(List.of(new StoreInput(all, input.accumulators(), OptionalInt.empty())));
             if (origin.equals(INDEX)) {
                 var some = new Flow(
-                        all.source(), Calls.of(Function.LESS, column(0), constant(patched)), all.columns(), constant(-1));
+                        all.source(),
+                        Calls.of(Function.LESS, column(0), constant(patched)),
+                        all.columns(),
+                        constant(-1));
                 inputs.add(new StoreInput(some, List.of(), OptionalInt.of(5000)));
             }
             stores.add(Stores.like(origin, forkOf(origin.id()), inputs, Optional.of(origin.id())));

@@ -220,8 +220,8 @@ public final class BulkBuilder {
         }
     }
 
-    /** Something more waits for an epoch. */
-    void announce() {
+    /** Something more waits for an epoch, or one has ended, whose report replaces any news. */
+    public void announce() {
         news.getAndSet(new CompletableFuture<>()).complete(null);
     }
 

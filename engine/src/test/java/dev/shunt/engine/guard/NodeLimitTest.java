@@ -9,13 +9,11 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.row.Change;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
-import dev.shunt.expression.SharedCalls;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -191,20 +189,30 @@ class NodeLimitTest {
     }
 
     @Test
-    void aRunningConcatenationIsStopped() {
+    void aRunningConcatenationIsStoppedIfItsResultsAreStored() {
         engine.within(SMALL);
-        apply("SELECT id, string_agg(body, '>') OVER (ORDER BY id) FROM t");
+        apply("SELECT DISTINCT string_agg(body, '>') OVER (ORDER BY id) FROM t");
 
         assertStopped(() -> write(1_500, id -> row(id, 0, "hub")));
     }
 
     @Test
-    void theCopiesOfARowAreCountedBeforeAWindowMakesThem() {
+    void oneThatIsOnlyReadCostsAWriteNothing() {
+        engine.within(SMALL);
+        apply("SELECT id, string_agg(body, '>') OVER (ORDER BY id) FROM t");
+
+        write(1_500, id -> row(id, 0, "hub"));
+
+        assertThat(read()).hasSize(1_500).contains("[2, hub>hub>hub]");
+    }
+
+    @Test
+    void aWindowDoesNotStoreTheCopiesOfARow() {
         engine.within(SMALL);
         apply("SELECT id, count(*) OVER (ORDER BY id) FROM (SELECT id FROM t, generate_series(1, n)) units");
 
-        assertThat(allocatedBy(() -> assertStopped(() -> write(1, _ -> row(1, 200_000, "")))))
-                .isLessThan(10 << 20);
+        assertThat(allocatedBy(() -> write(1, _ -> row(1, 200_000, "")))).isLessThan(10 << 20);
+        assertThat(read()).hasSize(200_000).allMatch("[1, 200000]"::equals);
     }
 
     @ParameterizedTest
@@ -274,16 +282,15 @@ class NodeLimitTest {
 
     @Test
     void sharedValuesAreNotKeptForLaterInputsIfTheyAreLong() {
-        Expression twice = Calls.of(Function.UPPER, new Expression.Column(0, Type.TEXT));
-        var shared = new SharedCalls(List.of(twice, twice));
-        var change = new Change(null, null, new Object[] {"x".repeat(100_000)}, 1);
-        shared.lenient(twice).evaluate(change.widened(shared).after());
+        engine.within(SMALL);
+        apply("""
+        SELECT (SELECT sum(length(rpad(body, n + id, 'ab'))) FROM t) AS a,
+               (SELECT count(DISTINCT octet_length(rpad(body, n + id, 'ab'))) FROM t) AS b""");
 
-        change.forgetLongSharedValues();
+        write(600, id -> row(id, 30_000, "x"));
 
-        assertThat(change.widened(shared).after())
-                .filteredOn(String.class::isInstance)
-                .hasSize(1);
+        assertThat(read()).containsExactly("[18179700, 600]");
+        assertThat(engine.bytesHeld()).isZero();
     }
 
     @Test
@@ -313,7 +320,7 @@ class NodeLimitTest {
     }
 
     @Test
-    void aRankingHoldsOnlyTheRowsThatMove() {
+    void aRankingHoldsFewRowsEvenIfAllMove() {
         engine.within(SMALL);
         apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
         for (int first = 0; first < 40_000; first += 4_000) {
@@ -323,7 +330,8 @@ class NodeLimitTest {
         write(1, _ -> row(0, 7, ""));
         assertThat(read()).containsExactly("[800020000]");
 
-        assertStopped(() -> write(1, _ -> row(-1, -1, ""))).hasMessageContaining("one of its partitions");
+        write(1, _ -> row(-1, -1, ""));
+        assertThat(read()).containsExactly("[800060001]");
     }
 
     @Test
