@@ -189,6 +189,12 @@ final class HeldRows {
                 }
                 int from = starts[group] + skipped;
                 int wanted = starts[group + 1] - from;
+                if (wanted == 1 && count < own.length) {
+                    // Most keys have one row, for which setting up a loop costs more than the rest.
+                    own[count] = order[from];
+                    theirs[count++] = next;
+                    continue;
+                }
                 int taken = Math.min(wanted, own.length - count);
                 if (taken < wanted && wanted == 2 && count > 0) {
                     // These may be the two rows of an update, which belong in one batch.

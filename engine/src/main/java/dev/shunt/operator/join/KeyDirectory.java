@@ -11,7 +11,7 @@ import java.util.Arrays;
  * a hash would not. Other keys go through a {@link RowTable}.
  */
 final class KeyDirectory {
-    private static final int LEAST_BUCKETS = 256;
+    private static final int LEAST_BUCKETS = 4096;
 
     private final Vector[] keys;
     private final int size;
@@ -32,7 +32,7 @@ final class KeyDirectory {
         if (longs != null) {
             long[] values = longs.values();
             long span = values[size - 1] - values[0];
-            while (Long.compareUnsigned(span >>> shift, 4L * size + LEAST_BUCKETS) > 0) {
+            while (Long.compareUnsigned(span >>> shift, 2L * size + LEAST_BUCKETS) > 0) {
                 shift++;
             }
             starts = new int[(int) (span >>> shift) + 2];
@@ -50,7 +50,7 @@ final class KeyDirectory {
         return new KeyDirectory(size == 0 ? null : Arrays.copyOfRange(columns, 1, keyWidth), size);
     }
 
-    static long bytesOf(int keys) {
+    static long bytesOf(long keys) {
         return 24L * keys;
     }
 

@@ -82,6 +82,10 @@ final class LoadedCopies {
         private void load(long rows) {
             if (loading == null) {
                 loading = memory.child(memory.toString(), Long.MAX_VALUE);
+                // One that is certain not to fit is not begun.
+                try (WorkContext.Reservation trial = loading.newReservation()) {
+                    trial.resize(KeyDirectory.bytesOf(stored.storedRows()));
+                }
                 cursor = SideCursor.of(side, stored, List.of(PositionRange.ALL), loading);
             }
             for (long read = 0;

@@ -35,6 +35,9 @@ final class Marking implements StoreOperator.Update {
     /** A key's rows are counted about so many times while it grows to the limit. Doing so at each write would cost a probe. */
     private static final int COUNTS_UP_TO_THE_LIMIT = 4;
 
+    /** A key that has a smaller share of the facts stays listed, or a change to 300 of them could cost a scan of millions. */
+    private static final int MOST_SCANNED_FOR_A_FACT = 1024;
+
     private final int keyWidth;
     private final int mostListed;
     private final boolean mayUnmark;
@@ -102,9 +105,7 @@ final class Marking implements StoreOperator.Update {
         boolean lastWasMarked = marked[keys.size() - 1] != 0;
         marked[0] |= goesOn ? 1 : 0;
         var more = new long[keys.size()];
-        if (mostListed > 0) {
-            markCrowded(rows, keys, marked, more);
-        }
+        mark(crowdedAmong(rows, keys, marked), keys, marked, more);
         newlyMarked = marked[keys.size() - 1] != 0 && !lastWasMarked ? rows : null;
         var kept = new long[rows.size()];
         for (int row = 0; row < kept.length; row++) {
@@ -123,8 +124,9 @@ final class Marking implements StoreOperator.Update {
         }
     }
 
-    private void markCrowded(WeightedBatch rows, Keys keys, long[] marked, long[] more) {
-        int step = Math.max(1, mostListed / COUNTS_UP_TO_THE_LIMIT);
+    /** Some of the keys that have too many rows, and are not marked yet. The others are found once they have grown a little more. */
+    private Keys crowdedAmong(WeightedBatch rows, Keys keys, long[] marked) {
+        int step = Math.max(1, limitWith(0) / COUNTS_UP_TO_THE_LIMIT);
         long drawnBelow = Long.MAX_VALUE / step;
         long[] hashes = KeyHashes.of(RowOrder.byKey(shape.width() - 1), shape.width() - 1, rows);
         var doubtful = new boolean[keys.size()];
@@ -137,11 +139,32 @@ final class Marking implements StoreOperator.Update {
         Keys counted = KeyMerge.where(
                 keys, key -> marked[key] == 0 && (doubtful[key] || starts[key + 1] - starts[key] >= step));
         if (counted.size() == 0) {
-            return;
+            return counted;
         }
         var both = new Trace(shape, Lists.concatenate(oldList.runs(), added.runs()));
-        int[] sizes = rowsIn(both, counted, mostListed + 1);
-        Keys crowded = KeyMerge.where(counted, key -> sizes[key] > mostListed);
+        Keys many = withMoreThan(limitWith(0), both, counted);
+        return many.size() == 0 ? many : withMoreThan(limitWith(unlisted()), both, many);
+    }
+
+    private int limitWith(long unlistedRows) {
+        long facts = oldList.storedRows() + added.storedRows() + unlistedRows;
+        return Math.clamp(facts / MOST_SCANNED_FOR_A_FACT, mostListed, Integer.MAX_VALUE - 1);
+    }
+
+    /** How many rows the keys that were marked before have left out. */
+    private long unlisted() {
+        long rows = 0;
+        for (WeightedBatch some :
+                oldCounts.scan(PositionRange.ALL, new BitSet(), work).toList()) {
+            rows += Arrays.stream(some.weights(), 0, some.size()).sum() - MARKED * some.size();
+        }
+        return rows;
+    }
+
+    private void mark(Keys crowded, Keys keys, long[] marked, long[] more) {
+        if (crowded.size() == 0) {
+            return;
+        }
         for (int index = 0; index < crowded.size(); index++) {
             int key = keys.keyOfRow()[crowded.firstRows()[index]];
             marked[key] = MARKED;
@@ -215,16 +238,15 @@ final class Marking implements StoreOperator.Update {
         return weights;
     }
 
-    /** How many rows each key has, up to a limit. */
-    private int[] rowsIn(Trace trace, Keys keys, int limit) {
+    private Keys withMoreThan(int limit, Trace trace, Keys keys) {
         var sizes = new int[keys.size()];
-        KeyedCursor found = trace.lookupFirst(keys, limit, new BitSet(), work);
+        KeyedCursor found = trace.lookupFirst(keys, limit + 1, new BitSet(), work);
         for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
             for (int row = 0; row < rows.size(); row++) {
                 sizes[found.keyIndexes()[row]]++;
             }
         }
-        return sizes;
+        return KeyMerge.where(keys, key -> sizes[key] > limit);
     }
 
     private static void keep(List<WeightedBatch> batches, Vector[] columns, long[] weights) {

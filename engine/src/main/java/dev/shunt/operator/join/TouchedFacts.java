@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -114,10 +113,7 @@ final class TouchedFacts {
 
     /** The referrers are read as they were. So a copy's row that arrives with its first fact leads nowhere, and costs no scan. */
     private BatchCursor follow(Store.Index referrers, Keys keys) {
-        if (referrers.mostListed().equals(OptionalInt.of(0))) {
-            mark(referrers, keys);
-            return BatchCursor.NONE;
-        }
+
         int width = operator.store(facts.side.store).partitionWidth();
         int markColumn = keys.width() + width;
         var columns = new BitSet();
@@ -128,7 +124,8 @@ final class TouchedFacts {
             WeightedBatch rows = listed.next();
             if (rows == null) {
                 if (!marks.isEmpty()) {
-                    mark(referrers, KeyMerge.where(keys, marks::get));
+                    Keys some = KeyMerge.where(keys, marks::get);
+                    marked.put(referrers.id(), KeyDirectory.ofCopy(some.columns(), some.width(), some.size()));
                 }
                 return null;
             }
@@ -144,10 +141,6 @@ final class TouchedFacts {
             addPrefixes((count == kept.length ? rows : rows.select(kept, count)).columns(), keys.width(), width, count);
             return WeightedBatch.EMPTY;
         };
-    }
-
-    private void mark(Store.Index referrers, Keys keys) {
-        marked.put(referrers.id(), KeyDirectory.ofCopy(keys.columns(), keys.width(), keys.size()));
     }
 
     private Keys notGiven(Keys keys) {

@@ -38,13 +38,13 @@ class LookupRulesTest {
     private final Contents scans = rig.groups(1, 1, 3);
     private final Contents byTariff = rig.index(2, 4, OptionalInt.of(256));
     private final Contents byDepot = rig.index(2, 4, OptionalInt.of(256));
-    private final SourceOperator all = compile(byTariff, Expression.TRUE);
+    private final SourceOperator all = compile(Expression.TRUE);
 
-    private SourceOperator compile(Contents tariffReferrers, Expression filter) {
+    private SourceOperator compile(Expression filter) {
         return rig.compile(new Source.LookedUp(
                 parcels.side(0, 1, 2, 3),
                 List.of(
-                        new Source.Lookup(tariffs.side(3), columns(1), Optional.of(tariffReferrers.store.id())),
+                        new Source.Lookup(tariffs.side(3), columns(1), Optional.of(byTariff.store.id())),
                         new Source.Lookup(depots.side(2), columns(2), Optional.of(byDepot.store.id())),
                         new Source.Lookup(scans.side(1), columns(0), Optional.empty())),
                 filter));
@@ -170,8 +170,7 @@ class LookupRulesTest {
         startWithOneParcel();
         addParcel(2, 10, 20);
 
-        assertThat(count(rig.changes(compile(byTariff, less(constant(0), column(6))))))
-                .isZero();
+        assertThat(count(rig.changes(compile(less(constant(0), column(6)))))).isZero();
         assertThat(tariffs.keysProbed + depots.keysProbed).isZero();
     }
 
@@ -195,15 +194,6 @@ class LookupRulesTest {
 
         assertThat(count(rig.changes(all))).isEqualTo(2);
         assertThat(parcels.rowsRead).isOne();
-    }
-
-    @Test
-    void referrersThatListNothingMarkEveryKey() {
-        Contents empty = rig.index(2, 4, OptionalInt.of(0));
-        startWithOneParcel();
-        raisePrice();
-
-        assertThat(count(rig.changes(compile(empty, Expression.TRUE)))).isEqualTo(2);
     }
 
     @Test

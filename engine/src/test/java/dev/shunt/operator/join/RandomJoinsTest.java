@@ -174,7 +174,7 @@ class RandomJoinsTest {
                 shares ? earlier.getLast().key() : oneIn(6) ? List.of() : List.of(foreignKey(earlier.size()));
         Optional<StoreId> referrers = shares
                 ? earlier.getLast().referrers()
-                : Optional.of(rig.index(1 + key.size(), 3 + key.size(), OptionalInt.of(oneIn(5) ? 0 : 256))
+                : Optional.of(rig.index(1 + key.size(), 3 + key.size(), OptionalInt.of(256))
                         .store
                         .id());
         return new Source.Lookup(sideOf(rig.index(1 + key.size(), WIDTH)), key, referrers);
@@ -219,8 +219,7 @@ class RandomJoinsTest {
         int salt = random.nextInt();
         for (Weighted fact : lookedUp(source, number)) {
             var row = new ArrayList<>(keyOf(lookup, fact.row()));
-            if (!row.contains(null)
-                    && ((Store.Index) referrers.store).mostListed().orElseThrow() > 0) {
+            if (!row.contains(null)) {
                 boolean marked = (Arrays.hashCode(KeyCodec.encode(row)) ^ salt) % 4 == 0;
                 row.add(marked ? null : fact.row().getFirst());
                 row.add(marked);

@@ -101,6 +101,16 @@ class ReferrersOperatorTest {
     }
 
     @Test
+    void aKeyThatHasATinyShareOfTheFactsStaysListed() {
+        listAtMost(4, Expression.ONE);
+        write(referrers(1, 7, 0, 30_000));
+
+        write(referrers(1, 8, 30_000, 30_020));
+
+        assertThat(rowsOf(8)).hasSize(20);
+    }
+
+    @Test
     void aMarkStaysWhileRowsMayBeOwed() {
         listAtMost(4, JoinRig.column(3));
         write(referrers(1, 7, 0, 5));
