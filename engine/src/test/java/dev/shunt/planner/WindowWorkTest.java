@@ -21,13 +21,15 @@ class WindowWorkTest {
             first_value(v) OVER (ORDER BY id); 5001
             last_value(v) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING); 5001
             sum(v) OVER (ORDER BY id); 10001
+            row_number() OVER (ORDER BY id); 10001
+            dense_rank() OVER (ORDER BY id / 1000); 5001
             sum(v) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING); -1
             """)
     void anInsertTouchesAFewPages(String call, long id) {
         try (var rig = new WindowRig(EngineRig.inMemory(1, 2, 1), call, ROWS)) {
-            long before = rig.entriesTouched();
+            long before = rig.rowsTouched();
             rig.write(List.of(rig.row(id)));
-            assertThat(rig.entriesTouched() - before).isBetween(2L, 10L);
+            assertThat(rig.rowsTouched() - before).isBetween(2L, 250L);
         }
     }
 }

@@ -43,7 +43,7 @@ public final class WindowRig implements AutoCloseable {
         engine.write(graph.dataflow(), changes);
     }
 
-    public long entriesTouched() {
+    public long rowsTouched() {
         return engine.rowsTouched();
     }
 

@@ -9,7 +9,7 @@ import java.util.BitSet;
  * <p>A <em>summary</em> says all that distant rows need to know of some consecutive rows, such as their number or their sum. It is a row
  * of values, so that it can be stored.
  */
-sealed interface Calculation permits Ranks, WindowFunctions {
+sealed interface Calculation permits RankFunction, WindowFunctions {
     /**
      * What lies around a slice that is only a part of its partition.
      *
@@ -25,7 +25,7 @@ sealed interface Calculation permits Ranks, WindowFunctions {
     void addColumns(int width, BitSet columns);
 
     /** There is a row of positive weight among them. */
-    Object[] summarize(Slice slice, long[] weights, int from, int until);
+    Object[] summarize(PartitionSlice slice, long[] weights, int from, int until);
 
     Object[] combine(Object[] earlier, Object[] later);
 
@@ -36,5 +36,10 @@ sealed interface Calculation permits Ranks, WindowFunctions {
     Object[] extendSuffix(Object[] earlier, Object[] suffix);
 
     /** @param memory is resized to what the results hold */
-    Results evaluate(Slice slice, Surroundings before, Surroundings after, Pass pass, WorkContext.Reservation memory);
+    Results evaluate(
+            PartitionSlice slice,
+            Surroundings before,
+            Surroundings after,
+            RankingPass pass,
+            WorkContext.Reservation memory);
 }

@@ -12,19 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Computes the rows of a partition's dirty pages, about a batch at a time, and the rows beside them whose frames reach those. It reads
- * some pages on either side as <em>context</em>, and twice as many whenever a frame goes beyond them.
+ * Computes the rows of a partition's dirty pages, about a batch at a time, and the rows beside them whose frames reach those. If a frame
+ * goes beyond them, it reads a page on either side as <em>context</em>, and then twice as many each time.
  */
-final class DirtyPages extends Stages {
+final class DirtyPages extends StagedCursor {
     /** The pages on either side that show rows at one moment. {@code first} and {@code last} are the outermost. */
-    private record Context(Page first, Page last, boolean moreBefore, boolean moreAfter) {}
+    private record Context(RowPage first, RowPage last, boolean moreBefore, boolean moreAfter) {}
 
     private final Calculation calculation;
-    private final Pass pass;
-    private final Pages pages;
+    private final RankingPass pass;
+    private final PageCache pages;
     private final WorkContext.Reservation memory;
     private final WorkContext.Reservation memoryOfResults;
 
@@ -32,35 +33,31 @@ final class DirtyPages extends Stages {
     private Object[] oldOfAll;
 
     private Object[] newOfAll;
-    private Page nextDirty;
+    private RowPage nextDirty;
     private int contextPages;
     private int contextRows;
 
     /** No row before this position may be given any more. */
     private byte[] given;
 
-    DirtyPages(Calculation calculation, Pass pass, Pages pages, byte[] partition) {
+    DirtyPages(Calculation calculation, RankingPass pass, PageCache pages, byte[] partition) {
         this.calculation = calculation;
         this.pass = pass;
         this.pages = pages;
-        memory = pass.work().newReservation(Pass.ONE_PARTITION);
-        memoryOfResults = pass.work().newReservation(Pass.ONE_PARTITION);
+        memory = pass.work().newReservation(RankingPass.ONE_PARTITION);
+        memoryOfResults = pass.work().newReservation(RankingPass.ONE_PARTITION);
         given = partition;
-        if (calculation instanceof WindowFunctions window) {
-            contextPages = 1;
-            if (window.readsWholePartitions()) {
-                oldOfAll = window.ofWholePartition(pass.stored(), partition, pass.work());
-                newOfAll =
-                        window.ofWholePartition(pass.stored().plus(pass.added(), pass.work()), partition, pass.work());
-                markFirstRow(false);
-                markFirstRow(true);
-            }
+        if (calculation instanceof WindowFunctions window && window.readsWholePartitions()) {
+            oldOfAll = window.ofWholePartition(pass.stored(), partition, pass.work());
+            newOfAll = window.ofWholePartition(pass.stored().plus(pass.added(), pass.work()), partition, pass.work());
+            markFirstRow(false);
+            markFirstRow(true);
         }
         nextDirty = pages.firstDirty(partition);
     }
 
     private void markFirstRow(boolean isNew) {
-        Page page = pages.first();
+        RowPage page = pages.first();
         while (page.moment(isNew).summary == null && !page.isLast()) {
             page = pages.next(page);
         }
@@ -74,8 +71,8 @@ final class DirtyPages extends Stages {
             memoryOfResults.close();
             return null;
         }
-        Page first = nextDirty;
-        Page last;
+        RowPage first = nextDirty;
+        RowPage last;
         long size = 0;
         do {
             last = nextDirty;
@@ -83,27 +80,27 @@ final class DirtyPages extends Stages {
             nextDirty = last.isLast() ? null : pages.firstDirty(last.end);
         } while (nextDirty != null
                 && Arrays.equals(last.end, nextDirty.start)
-                && size < Math.max(pass.work().sizes().batchRows(), 4L * contextRows));
+                && size < Math.max(pass.work().sizes().batchRows(), contextRows));
         while (true) {
             BatchCursor changes = compute(first, last);
             if (changes != null) {
                 return changes;
             }
-            contextPages *= 2;
+            contextPages = Math.max(1, 2 * contextPages);
         }
     }
 
     /** Null if the context is too small. */
-    private BatchCursor compute(Page first, Page last) {
-        NavigableMap<byte[], Page> needed = new TreeMap<>(Arrays::compareUnsigned);
-        for (Page page = first; page != null; page = page.equals(last) ? null : pages.next(page)) {
+    private BatchCursor compute(RowPage first, RowPage last) {
+        NavigableMap<byte[], RowPage> needed = new TreeMap<>(Arrays::compareUnsigned);
+        for (RowPage page = first; page != null; page = page.equals(last) ? null : pages.next(page)) {
             needed.put(page.start, page);
         }
-        List<Page> dirty = List.copyOf(needed.values());
+        List<RowPage> dirty = List.copyOf(needed.values());
         Context old = context(dirty, false, needed);
         Context now = context(dirty, true, needed);
-        Slice all = read(needed.values());
-        var slice = new Slice(
+        PartitionSlice all = read(needed.values());
+        var slice = new PartitionSlice(
                 all.order(), all.rows(), within(all, all.before(), old), within(all, all.after(), now), all.starts());
         Results results = calculation.evaluate(slice, around(old, false), around(now, true), pass, memoryOfResults);
 
@@ -125,17 +122,16 @@ final class DirtyPages extends Stages {
     }
 
     /** It passes over pages that show no row at this moment, as when a million rows are inserted between two old neighbours. */
-    private Context context(List<Page> dirty, boolean isNew, Map<byte[], Page> needed) {
-        Page first = dirty.getFirst();
-        Page last = dirty.getLast();
-        if (contextPages == 0
-                || (dirty.stream().allMatch(page -> page.moment(isNew).summary == null)
-                        && !isClean(pages.previous(first))
-                        && !isClean(pages.next(last)))) {
+    private Context context(List<RowPage> dirty, boolean isNew, Map<byte[], RowPage> needed) {
+        RowPage first = dirty.getFirst();
+        RowPage last = dirty.getLast();
+        if (dirty.stream().allMatch(page -> page.moment(isNew).summary == null)
+                && !isClean(pages.previous(first))
+                && !isClean(pages.next(last))) {
             return new Context(first, last, false, false);
         }
-        List<Page> earlier = showing(first, pages::previous, isNew, needed);
-        List<Page> later = showing(last, pages::next, isNew, needed);
+        List<RowPage> earlier = showing(first, pages::previous, isNew, needed);
+        List<RowPage> later = showing(last, pages::next, isNew, needed);
         return new Context(
                 earlier.getLast(),
                 later.getLast(),
@@ -143,14 +139,15 @@ final class DirtyPages extends Stages {
                 later.size() > contextPages && !later.getLast().isLast());
     }
 
-    private static boolean isClean(Page page) {
+    private static boolean isClean(RowPage page) {
         return page != null && !page.isDirty();
     }
 
     /** A page, and then its context in one direction. */
-    private List<Page> showing(Page from, UnaryOperator<Page> step, boolean isNew, Map<byte[], Page> needed) {
+    private List<RowPage> showing(
+            RowPage from, UnaryOperator<RowPage> step, boolean isNew, Map<byte[], RowPage> needed) {
         var found = new ArrayList<>(List.of(from));
-        for (Page page = from; found.size() <= contextPages && (page = step.apply(page)) != null; ) {
+        for (RowPage page = from; found.size() <= contextPages && (page = step.apply(page)) != null; ) {
             if (page.moment(isNew).summary != null) {
                 found.add(page);
                 needed.put(page.start, page);
@@ -159,28 +156,28 @@ final class DirtyPages extends Stages {
         return found;
     }
 
-    private Slice read(Collection<Page> needed) {
+    private PartitionSlice read(Collection<RowPage> needed) {
         var ranges = new ArrayList<PositionRange>();
-        for (Page page : needed) {
+        for (RowPage page : needed) {
             boolean adjoins =
                     !ranges.isEmpty() && Arrays.equals(ranges.getLast().end(), page.start);
             ranges.add(adjoins ? ranges.removeLast().before(page.end) : pages.range(page, page));
         }
-        var slices = new ArrayList<Slice>();
+        var slices = new ArrayList<PartitionSlice>();
         long bytes = 0;
         for (PositionRange range : ranges) {
-            SliceScan scan = pass.readingAllColumns().scan(range);
-            for (Slice slice = scan.next(); slice != null; slice = scan.next()) {
+            Supplier<PartitionSlice> scan = pages.read(range);
+            for (PartitionSlice slice = scan.get(); slice != null; slice = scan.get()) {
                 slices.add(slice);
                 bytes += 2 * slice.rows().heapBytes();
                 memory.resize(bytes);
             }
         }
-        return Slice.concatenate(pass.shape(), slices);
+        return PartitionSlice.concatenate(pass.shape(), slices);
     }
 
     /** The other moment's context may reach further, with gaps. */
-    private static long[] within(Slice slice, long[] weights, Context context) {
+    private static long[] within(PartitionSlice slice, long[] weights, Context context) {
         var kept = new long[slice.size()];
         int from = find(slice, context.first.start);
         System.arraycopy(weights, from, kept, from, findEnd(slice, context.last) - from);
@@ -196,12 +193,12 @@ final class DirtyPages extends Stages {
         return new Calculation.Surroundings(context.first.moment(isNew).prefix, suffix);
     }
 
-    private static int findEnd(Slice slice, Page page) {
+    private static int findEnd(PartitionSlice slice, RowPage page) {
         return page.isLast() ? slice.size() : find(slice, page.end);
     }
 
     /** The first row from a position on. */
-    private static int find(Slice slice, byte[] position) {
+    private static int find(PartitionSlice slice, byte[] position) {
         var scratch = new ByteWriter();
         return Positions.first(
                 0, slice.size(), row -> slice.order().compare(slice.rows(), row, position, scratch) >= 0);

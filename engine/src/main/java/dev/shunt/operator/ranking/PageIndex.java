@@ -20,6 +20,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The trace of all large partitions' pages, and what one update writes to it. A row is the partition's key, the rest of the page's start
@@ -31,6 +33,9 @@ final class PageIndex {
     private final WorkContext work;
     private final BitSet columns = new BitSet();
     private final List<Object[]> written = new ArrayList<>();
+
+    /** By partition. Most changes are appends, and need no other page. */
+    private final Map<byte[], RowPage> lastPages = new TreeMap<>(Arrays::compareUnsigned);
 
     PageIndex(Trace stored, WorkContext work) {
         this.stored = stored;
@@ -49,34 +54,45 @@ final class PageIndex {
         if (stored.runs().isEmpty()) {
             return;
         }
-        KeyedCursor found = stored.lookupFirst(keys, 1, new BitSet(), work);
+        KeyedCursor found = stored.lookupFirst(keys, 1, columns, work);
         for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
             for (int row = 0; row < rows.size(); row++) {
-                flags[found.keyIndexes()[row]] |= rows.weights()[row] > 0;
+                if (rows.weights()[row] > 0) {
+                    byte[] partition = keys.encoded().get(found.keyIndexes()[row]);
+                    flags[found.keyIndexes()[row]] = true;
+                    lastPages.put(partition, decode(partition, rows, row));
+                }
             }
         }
     }
 
     /** The stored page that has a position, and perhaps the one before it. There is none if the partition has no pages. */
-    List<Page> find(byte[] partition, byte[] position) {
-        return first(partition, PositionRange.within(partition).from(positionOf(partition, position)));
+    List<RowPage> find(byte[] partition, byte[] position) {
+        RowPage last = lastPages.get(partition);
+        return last != null && Arrays.compareUnsigned(last.start, position) <= 0
+                ? List.of(last)
+                : first(partition, PositionRange.within(partition).from(positionOf(partition, position)));
     }
 
     /** The same for the page that ends there. */
-    List<Page> findBefore(byte[] partition, byte[] position) {
+    List<RowPage> findBefore(byte[] partition, byte[] position) {
         return first(partition, PositionRange.within(partition).after(positionOf(partition, position)));
     }
 
-    private List<Page> first(byte[] partition, PositionRange range) {
+    private List<RowPage> first(byte[] partition, PositionRange range) {
         WeightedBatch rows = SliceScan.nextRows(stored.scan(range, columns, work));
-        var pages = new ArrayList<Page>(2);
+        var pages = new ArrayList<RowPage>(2);
         for (int row = 0; row < Math.min(2, rows.size()); row++) {
-            var start = new ByteWriter();
-            start.writeBytes(partition);
-            start.writeBytes(HexFormat.of().parseHex((String) rows.get(keyWidth, row)));
-            pages.add(Page.decode(start.toByteArray(), (ArrayValue) rows.get(keyWidth + 1, row)));
+            pages.add(decode(partition, rows, row));
         }
         return pages;
+    }
+
+    private RowPage decode(byte[] partition, WeightedBatch rows, int row) {
+        var start = new ByteWriter();
+        start.writeBytes(partition);
+        start.writeBytes(HexFormat.of().parseHex((String) rows.get(keyWidth, row)));
+        return RowPage.decode(start.toByteArray(), (ArrayValue) rows.get(keyWidth + 1, row));
     }
 
     private static byte[] positionOf(byte[] partition, byte[] start) {

@@ -7,11 +7,11 @@ import java.util.BitSet;
 import java.util.List;
 
 /** The changes of one large partition. First its pages are brought up to date, and then the rows of the dirty ones are computed. */
-final class PagedPartition extends Stages {
+final class PagedPartition extends StagedCursor {
     private final Calculation calculation;
-    private final Pass pass;
+    private final RankingPass pass;
     private final byte[] partition;
-    private final Pages pages;
+    private final PageCache pages;
 
     /** From where on there may be added rows whose pages have not been revised, or null. */
     private byte[] unrevised;
@@ -19,18 +19,18 @@ final class PagedPartition extends Stages {
     private boolean isRevisedToTheEnd;
     private boolean computed;
 
-    PagedPartition(Calculation calculation, Pass pass, PageIndex index, byte[] partition) {
+    PagedPartition(Calculation calculation, RankingPass pass, PageIndex index, byte[] partition) {
         this.calculation = calculation;
         this.pass = pass;
         this.partition = partition;
-        pages = new Pages(calculation, pass.readingAllColumns(), index, partition);
-        unrevised = pass.goal() == Pass.Goal.READ && pages.first().stored != null ? null : partition;
+        pages = new PageCache(calculation, pass.readingAllColumns(), index, partition);
+        unrevised = pass.goal() == RankingPass.Goal.READ && pages.first().stored != null ? null : partition;
     }
 
     @Override
     BatchCursor nextStage() {
         if (unrevised != null) {
-            Page page = isRevisedToTheEnd ? null : firstWithAddedRows();
+            RowPage page = isRevisedToTheEnd ? null : firstWithAddedRows();
             if (page != null) {
                 unrevised = page.end;
                 isRevisedToTheEnd = page.isLast();
@@ -39,17 +39,17 @@ final class PagedPartition extends Stages {
             unrevised = null;
             var _ = pass.work().evaluate(pages::propagate);
         }
-        if (!computed && pass.goal() != Pass.Goal.ATTACH) {
+        if (!computed && pass.goal() != RankingPass.Goal.ATTACH) {
             computed = true;
             return new DirtyPages(calculation, pass, pages, partition);
         }
-        if (pass.goal() != Pass.Goal.READ) {
+        if (pass.goal() != RankingPass.Goal.READ) {
             pages.save();
         }
         return null;
     }
 
-    private Page firstWithAddedRows() {
+    private RowPage firstWithAddedRows() {
         PositionRange rest = PositionRange.within(partition).from(unrevised);
         WeightedBatch added = SliceScan.nextRows(pass.added().read(List.of(rest), new BitSet(), pass.work()));
         return added.size() == 0 ? null : pages.at(pass.shape().order().position(added, 0));

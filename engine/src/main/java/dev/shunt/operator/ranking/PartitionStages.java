@@ -12,11 +12,11 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Goes through the rows that a pass adds: many whole partitions at a time, or else a large one by itself. */
-abstract class PartitionStages extends Stages {
+abstract class PartitionStages extends StagedCursor {
     /** A partition with more is not held whole. */
     static final int MOST_BYTES = 2 << 20;
 
-    final Pass pass;
+    final RankingPass pass;
     private final int mostRows;
     private Supplier<List<PositionRange>> ranges;
     private BatchCursor rows;
@@ -30,7 +30,7 @@ abstract class PartitionStages extends Stages {
      * @param rows those of {@code ranges}, which are needed only to go on after a large partition
      * @param mostRows a partition is large if it goes on after so many rows
      */
-    PartitionStages(Pass pass, BatchCursor rows, Supplier<List<PositionRange>> ranges, int mostRows) {
+    PartitionStages(RankingPass pass, BatchCursor rows, Supplier<List<PositionRange>> ranges, int mostRows) {
         this.pass = pass;
         this.rows = rows;
         this.ranges = ranges;

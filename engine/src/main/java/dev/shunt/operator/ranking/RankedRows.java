@@ -19,13 +19,13 @@ import java.util.function.Supplier;
 record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements StoreRows {
     @Override
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        Pass pass = operator.pass(Pass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
+        RankingPass pass = operator.pass(RankingPass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
         return new Reading(this, pass, pass.scanAdded(ranges), () -> ranges);
     }
 
     @Override
     public KeyedCursor lookup(Keys keys, BitSet columns, WorkContext work) {
-        Pass pass = operator.pass(Pass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
+        RankingPass pass = operator.pass(RankingPass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
         Store.Ranking store = operator.store();
         long limit = store.limit().orElse(Long.MAX_VALUE);
         KeyedCursor stored =
@@ -50,7 +50,7 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
         private final Trace pages;
         private final WorkContext.Reservation memory;
 
-        Reading(RankedRows store, Pass pass, BatchCursor rows, Supplier<List<PositionRange>> ranges) {
+        Reading(RankedRows store, RankingPass pass, BatchCursor rows, Supplier<List<PositionRange>> ranges) {
             super(
                     pass,
                     rows,
@@ -67,13 +67,13 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
         BatchCursor ofSmall(WeightedBatch partitions) {
             Calculation.Surroundings nothing = calculation.nothingAround();
             return calculation
-                    .evaluate(Slice.ofNew(pass.shape(), partitions), nothing, nothing, pass, memory)
+                    .evaluate(PartitionSlice.ofNew(pass.shape(), partitions), nothing, nothing, pass, memory)
                     .changes(0, partitions.size());
         }
 
         @Override
         BatchCursor ofLarge(byte[] partition) {
-            return calculation instanceof Ranks ranks
+            return calculation instanceof RankFunction ranks
                     ? new RankScan(ranks, pass, partition)
                     : new PagedPartition(calculation, pass, new PageIndex(pages, pass.work()), partition);
         }

@@ -33,7 +33,7 @@ public final class RankingOperator implements StoreOperator {
 
     public RankingOperator(Store.Ranking store) {
         this.store = store;
-        calculation = store.window().isPresent() ? new WindowFunctions(store) : new Ranks(store);
+        calculation = store.window().isPresent() ? new WindowFunctions(store) : new RankFunction(store);
         noPages = PageIndex.empty(store.keyWidth());
     }
 
@@ -65,26 +65,27 @@ public final class RankingOperator implements StoreOperator {
     @Override
     public Update apply(
             Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
-        return update(Pass.Goal.CHANGES, before, rowsOf(additions), columns, work);
+        return update(RankingPass.Goal.CHANGES, before, rowsOf(additions), columns, work);
     }
 
     @Override
     public Update attach(Map<String, Trace> before, Map<String, Trace> additions, RunStore runs, WorkContext work) {
-        return update(Pass.Goal.ATTACH, before, rowsOf(additions), new BitSet(), work);
+        return update(RankingPass.Goal.ATTACH, before, rowsOf(additions), new BitSet(), work);
     }
 
-    private Update update(Pass.Goal goal, Map<String, Trace> before, Trace added, BitSet columns, WorkContext work) {
+    private Update update(
+            RankingPass.Goal goal, Map<String, Trace> before, Trace added, BitSet columns, WorkContext work) {
         if (added == null) {
             return Update.of(before, BatchCursor.NONE);
         }
         Trace stored = Objects.requireNonNullElse(rowsOf(before), Trace.empty(added.shape()));
-        return goal == Pass.Goal.ATTACH && !keepsPages()
+        return goal == RankingPass.Goal.ATTACH && !keepsPages()
                 ? Update.of(state(stored.plus(added, work), noPages), BatchCursor.NONE)
                 : new RankingUpdate(
                         this, pass(goal, stored, added, columns, work), new PageIndex(pagesOf(before), work));
     }
 
-    Pass pass(Pass.Goal goal, Trace stored, Trace added, BitSet columns, WorkContext work) {
+    RankingPass pass(RankingPass.Goal goal, Trace stored, Trace added, BitSet columns, WorkContext work) {
         int width = added.shape().width();
         int fedWidth = width - store.order().size();
         BitSet given = columns.get(0, fedWidth + 1);
@@ -95,7 +96,7 @@ public final class RankingOperator implements StoreOperator {
             case READ -> calculation.addColumns(width, read);
             case ATTACH -> {}
         }
-        return new Pass(goal, stored, added, read, given, fedWidth, work);
+        return new RankingPass(goal, stored, added, read, given, fedWidth, work);
     }
 
     /** Pages are not kept up under a limit. */

@@ -17,7 +17,7 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
     private final RankingOperator operator;
     private final PageIndex index;
 
-    RankingUpdate(RankingOperator operator, Pass pass, PageIndex index) {
+    RankingUpdate(RankingOperator operator, RankingPass pass, PageIndex index) {
         super(
                 pass,
                 pass.scanAdded(List.of(PositionRange.ALL)),
@@ -32,13 +32,14 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
         Keys keys = Keys.ofSorted(pass.shape().order(), pass.shape().partitionWidth(), added);
         var large = new boolean[keys.size()];
         if (operator.keepsPages()) {
-            int most = pass.goal() == Pass.Goal.ATTACH ? pass.work().sizes().blockRows() : 2 * pass.pageRows();
+            int most =
+                    pass.goal() == RankingPass.Goal.ATTACH ? pass.work().sizes().blockRows() : 2 * pass.pageRows();
             for (int key = 0; key < large.length; key++) {
                 large[key] = keys.firstRows()[key + 1] - keys.firstRows()[key] > most;
             }
             index.flagPaged(keys, large);
         }
-        return pass.goal() == Pass.Goal.ATTACH
+        return pass.goal() == RankingPass.Goal.ATTACH
                 ? keepPages(added, keys, large)
                 : new SmallPartitions(operator, pass, added, keys, large, this::ofLarge);
     }
@@ -47,13 +48,13 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
     BatchCursor ofLarge(byte[] partition) {
         return operator.keepsPages()
                 ? new PagedPartition(operator.calculation(), pass, index, partition)
-                : new RankScan((Ranks) operator.calculation(), pass, partition);
+                : new RankScan((RankFunction) operator.calculation(), pass, partition);
     }
 
     /** Where nothing reads the changes, only pages are kept up, so that a later reader's first change does not read a whole partition. */
     private BatchCursor keepPages(WeightedBatch added, Keys keys, boolean[] large) {
         flagGrown(keys, large);
-        return new Stages() {
+        return new StagedCursor() {
             private int key;
 
             @Override

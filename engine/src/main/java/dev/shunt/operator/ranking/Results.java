@@ -12,15 +12,15 @@ abstract class Results {
     /** Some of the slice's rows. */
     record Span(int from, int until) {}
 
-    final Slice slice;
-    final Pass pass;
+    final PartitionSlice slice;
+    final RankingPass pass;
 
-    Results(Slice slice, Pass pass) {
+    Results(PartitionSlice slice, RankingPass pass) {
         this.slice = slice;
         this.pass = pass;
     }
 
-    /** These rows of one partition, and all those of the slice whose frames depend on them. */
+    /** The rows of the slice whose results may differ, given the rows of some dirty pages of one partition. */
     Span around(Span rows) {
         return rows;
     }

@@ -28,7 +28,7 @@ final class ShownRows {
         }
     }
 
-    private final Slice slice;
+    private final PartitionSlice slice;
     private final Store.Ranking store;
 
     /** The first place of each row of the slice, and then the number of places. */
@@ -37,7 +37,7 @@ final class ShownRows {
     /** The slice's row at each place. */
     final int[] rows;
 
-    ShownRows(Slice slice, long[] weights, Store.Ranking store) {
+    ShownRows(PartitionSlice slice, long[] weights, Store.Ranking store) {
         this.slice = slice;
         this.store = store;
         firstPlaces = new int[slice.size() + 1];

@@ -21,7 +21,7 @@ final class SliceScan {
     }
 
     /** Null at the end, and never empty. */
-    Slice next() {
+    PartitionSlice next() {
         WeightedBatch old = stored.peek();
         WeightedBatch more = added.peek();
         int oldCount = old.size();
@@ -31,11 +31,13 @@ final class SliceScan {
             moreCount = countThroughLastOf(more, old);
         }
         work.countSteps(oldCount + moreCount);
-        return oldCount + moreCount == 0 ? null : Slice.merge(shape, stored.take(oldCount), added.take(moreCount));
+        return oldCount + moreCount == 0
+                ? null
+                : PartitionSlice.merge(shape, stored.take(oldCount), added.take(moreCount));
     }
 
     private int countThroughLastOf(WeightedBatch rows, WeightedBatch other) {
-        int found = Slice.search(shape.order(), rows, 0, rows.size(), other, other.size() - 1);
+        int found = PartitionSlice.search(shape.order(), rows, 0, rows.size(), other, other.size() - 1);
         return found < 0 ? ~found : found + 1;
     }
 

@@ -15,14 +15,14 @@ import java.util.function.Function;
  * The changes of many partitions, from one lookup of the first stored rows of each. A partition for which those are not enough turns out
  * to be large, and is handed on in its turn.
  */
-final class SmallPartitions extends Stages {
+final class SmallPartitions extends StagedCursor {
     /** RANK and DENSE_RANK must see a row beyond the limit, and this many more allow for ties. */
     private static final int ROWS_FOR_TIES = 4;
 
     private static final int MOST_ROWS_UP_TO_A_LIMIT = 256;
 
     private final RankingOperator operator;
-    private final Pass pass;
+    private final RankingPass pass;
     private final WeightedBatch added;
     private final int[] addedStarts;
     private final boolean[] large;
@@ -48,7 +48,7 @@ final class SmallPartitions extends Stages {
     /** @param large the partitions that are already known to be */
     SmallPartitions(
             RankingOperator operator,
-            Pass pass,
+            RankingPass pass,
             WeightedBatch added,
             Keys keys,
             boolean[] large,
@@ -60,7 +60,7 @@ final class SmallPartitions extends Stages {
         this.ofLarge = ofLarge;
         addedStarts = keys.firstRows();
         memory = keys.size() == 1
-                ? pass.work().newReservation(Pass.ONE_PARTITION)
+                ? pass.work().newReservation(RankingPass.ONE_PARTITION)
                 : pass.work().newReservation();
         storedRows = new int[large.length];
         shownRows = new int[large.length];
@@ -121,7 +121,7 @@ final class SmallPartitions extends Stages {
         }
         WeightedBatch old = takeStored(storedStarts[end - first]);
         WeightedBatch more = end - first == large.length ? added : added.slice(addedStarts[first], addedStarts[end]);
-        Slice slice = Slice.merge(pass.shape(), old, storedStarts, more, starts);
+        PartitionSlice slice = PartitionSlice.merge(pass.shape(), old, storedStarts, more, starts);
         pass.work().countSteps(slice.size());
         Calculation.Surroundings nothing = operator.calculation().nothingAround();
         results = operator.calculation().evaluate(slice, nothing, nothing, pass, memory);
@@ -136,7 +136,7 @@ final class SmallPartitions extends Stages {
         while (results.slice.before()[row] <= 0) {
             row--;
         }
-        return results instanceof Ranks.Ranked ranked && ranked.hidesAllAfter(row);
+        return results instanceof RankFunction.Ranked ranked && ranked.hidesAllAfter(row);
     }
 
     /** Reads about a batch of whole partitions, and returns the first that is not among them. */

@@ -68,7 +68,7 @@ final class WindowFunctions implements Calculation {
     }
 
     private static Object ofAll(WindowCall call, BatchCursor partition, WorkContext work) {
-        try (WorkContext.Reservation memory = work.newReservation(Pass.ONE_PARTITION)) {
+        try (WorkContext.Reservation memory = work.newReservation(RankingPass.ONE_PARTITION)) {
             var present = new ArrayList<>();
             long bytes = 0;
             for (WeightedBatch rows = partition.next(); rows != null; rows = partition.next()) {
@@ -112,7 +112,7 @@ final class WindowFunctions implements Calculation {
     }
 
     @Override
-    public Object[] summarize(Slice slice, long[] weights, int from, int until) {
+    public Object[] summarize(PartitionSlice slice, long[] weights, int from, int until) {
         var summary = new Object[calls.size()];
         for (int index = 0; index < summary.length; index++) {
             WindowCall call = calls.get(index);
@@ -168,7 +168,11 @@ final class WindowFunctions implements Calculation {
 
     @Override
     public Results evaluate(
-            Slice slice, Surroundings before, Surroundings after, Pass pass, WorkContext.Reservation memory) {
+            PartitionSlice slice,
+            Surroundings before,
+            Surroundings after,
+            RankingPass pass,
+            WorkContext.Reservation memory) {
         long places = ShownRows.count(slice.before(), slice.size()) + ShownRows.count(slice.after(), slice.size());
         memory.resize(places * calls.size() * BYTES_PER_RESULT);
         pass.work().countSteps(places);
@@ -191,13 +195,13 @@ final class WindowFunctions implements Calculation {
 
     /** Each call's frames and results, by place, before the update or after it. */
     private final class Moment {
-        private final Slice slice;
+        private final PartitionSlice slice;
         private final Surroundings around;
         private final ShownRows shown;
         private final ShownRows.Frames[] frames = new ShownRows.Frames[calls.size()];
         private final Object[][] results = new Object[calls.size()][];
 
-        Moment(Slice slice, long[] weights, Surroundings around) {
+        Moment(PartitionSlice slice, long[] weights, Surroundings around) {
             this.slice = slice;
             this.around = around;
             shown = new ShownRows(slice, weights, store);
@@ -273,6 +277,11 @@ final class WindowFunctions implements Calculation {
         boolean hasFramesOf(Results.Span rows, boolean moreBefore, boolean moreAfter) {
             int first = shown.firstPlaces[rows.from()];
             int last = shown.firstPlaces[rows.until()] - 1;
+            // Even if it shows none of them, only a row on either side proves that no frame reaches them from further
+            // away.
+            if ((moreBefore && first == 0) || (moreAfter && last + 1 == shown.rows.length)) {
+                return false;
+            }
             for (ShownRows.Frames each : frames) {
                 if (first <= last
                         && ((moreBefore && each.reachStart(first) < 0)
@@ -297,17 +306,30 @@ final class WindowFunctions implements Calculation {
         private final Moment old;
         private final Moment now;
 
-        Computed(Slice slice, Pass pass, Moment old, Moment now) {
+        Computed(PartitionSlice slice, RankingPass pass, Moment old, Moment now) {
             super(slice, pass);
             this.old = old;
             this.now = now;
         }
 
         @Override
-        Span around(Span rows) {
+        Span around(Span dirty) {
+            Span rows = new Span(
+                    Arrays.stream(now.frames)
+                                            .allMatch(each -> each.frame().end().isBounded())
+                                    && Arrays.equals(old.around.prefix(), now.around.prefix())
+                            ? firstChange(dirty)
+                            : dirty.from(),
+                    dirty.until());
             Span one = old.around(rows);
             Span other = now.around(rows);
             return new Span(Math.min(one.from(), other.from()), Math.max(one.until(), other.until()));
+        }
+
+        /** Unless a frame runs to the partition's end, an append leaves the rest of its page alone. */
+        private int firstChange(Span dirty) {
+            int first = Arrays.mismatch(slice.before(), 0, dirty.until(), slice.after(), 0, dirty.until());
+            return Math.max(first, dirty.from());
         }
 
         @Override

@@ -3,9 +3,9 @@
  * is what they give after an update, less what they gave before it, and a read is an update from nothing.
  *
  * <ul>
- *   <li>Small partitions are computed whole, many in one {@code Slice}.
+ *   <li>Small partitions are computed whole, many in one {@code PartitionSlice}.
  *   <li>A ranking with a limit reads each partition only as far as that.
- *   <li>Any other large partition is cut into {@code Pages}, each of which knows the running results at its ends. So only the pages
+ *   <li>Any other large partition is cut into pages, each of which knows the running results at its ends. So only the pages
  *       around a change are computed.
  * </ul>
  */

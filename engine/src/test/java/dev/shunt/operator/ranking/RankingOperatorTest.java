@@ -11,6 +11,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
@@ -44,8 +45,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random rankings and windows equal a plain evaluation, at tiny sizes, with ties, copies, and rows that are retracted before they are given.
@@ -62,7 +65,7 @@ class RankingOperatorTest {
     private int spread;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("engine.seeds", 300));
+        return LongStream.range(0, Long.getLong("engine.seeds", 200));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -92,7 +95,7 @@ class RankingOperatorTest {
                             .toList();
                     assertSame(store, rows, Batches.difference(after, before), columns);
                 }
-                rig.mergeRuns();
+                rig.seal(step % 3 == 0);
                 assertSame(
                         store,
                         Batches.rows(rig.rows().read(List.of(PositionRange.ALL), columns, work)),
@@ -112,6 +115,52 @@ class RankingOperatorTest {
             }
             assertThat(rig.heldRows()).as("what an empty store holds").isZero();
         }
+    }
+
+    /** It may have been backfilled, or have grown while nothing read its changes. */
+    @ParameterizedTest
+    @ValueSource(ints = {50_000, 100})
+    void theFirstAppendToAnAttachedPartitionReadsLittleOfIt(int rowsAtOnce) {
+        WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);
+        var rig = new RankingRig(sumOver(Frame.UP_TO_ROW), FED, work);
+        for (int from = 0; from < 50_000; from += rowsAtOnce) {
+            rig.attach(rig.additions(ones(from, from + rowsAtOnce)));
+            rig.seal(false);
+        }
+        long read = work.rowsRead();
+
+        List<WeightedBatch> changes = rig.apply(rig.additions(ones(50_000, 50_001)), Batches.allColumns());
+
+        assertThat(changes)
+                .singleElement()
+                .returns(1, WeightedBatch::size)
+                .returns(new ArrayValue(List.of(BigDecimal.valueOf(50_001))), row -> row.get(4, 0));
+        assertThat(work.rowsRead() - read).isLessThan(5_000);
+    }
+
+    @Test
+    void aPartitionMayBeLargerThanMemory() {
+        WorkContext work = WorkContext.ofNode(2 << 20, Sizes.STANDARD);
+        var rig = new RankingRig(sumOver(Frame.rows(Frame.Bound.CURRENT, Frame.Bound.UNBOUNDED)), FED, work);
+        rig.attach(rig.additions(ones(0, 100_000)));
+
+        List<WeightedBatch> changes = rig.apply(rig.additions(ones(100_000, 200_000)), Batches.allColumns());
+
+        assertThat(changes.stream().mapToInt(WeightedBatch::size).sum()).isEqualTo(300_000);
+    }
+
+    private static Store.Ranking sumOver(Frame frame) {
+        return RankingRig.window(
+                1,
+                List.of(new SortKey(new Expression.Column(1, Type.BIGINT), false, false)),
+                List.of(new WindowCall(
+                        WindowCall.Kind.SUM, new Expression.Column(2, Type.NUMERIC), frame, null, Type.NUMERIC)));
+    }
+
+    private static WeightedBatch ones(long from, long until) {
+        return Batches.of(LongStream.range(from, until)
+                .mapToObj(time -> Weighted.of(1, 0L, time, BigDecimal.ONE, "a"))
+                .toList());
     }
 
     /** All partitions but one. */

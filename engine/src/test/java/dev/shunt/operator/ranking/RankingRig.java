@@ -18,15 +18,15 @@ import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.StoreRows;
-import dev.shunt.trace.Run;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.trace.RunStore;
+import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +37,9 @@ import java.util.stream.IntStream;
 
 /** One shard's state of one ranking or window, fed directly. */
 final class RankingRig {
+    private static final Space SPACE = Space.of(new StoreId(1));
+
+    private final MemoryState shard;
     private final RankingOperator operator;
     private final BatchInput input;
     private final BiFunction<Batch, long[], WeightedBatch> conversion;
@@ -53,6 +56,7 @@ final class RankingRig {
                 .getFirst();
         conversion = input.compile(new VectorCompiler());
         this.work = work;
+        shard = new MemoryState(work.sizes());
     }
 
     static Store.Ranking ranking(int keyWidth, RankKind kind, List<SortKey> order, OptionalLong limit) {
@@ -96,24 +100,15 @@ final class RankingRig {
         return changes;
     }
 
-    /** Merges the newest runs of each trace for as long as they are together as large as the one before them. */
-    void mergeRuns() {
-        var merged = new HashMap<>(state);
-        merged.replaceAll((_, trace) -> {
-            List<Run> runs = trace.runs();
-            int first = runs.size();
-            for (long rows = 0;
-                    first > 0 && (first == runs.size() || runs.get(first - 1).rows() <= rows); ) {
-                rows += runs.get(--first).rows();
-            }
-            List<Run> due = runs.subList(first, runs.size());
-            return due.size() < 2
-                    ? trace
-                    : trace.replace(
-                            due,
-                            Run.onHeap(trace.shape(), trace.merge(due, work).toList(), work));
-        });
-        state = merged;
+    /** Ends an epoch, so that runs are merged, and with a checkpoint go to files. */
+    void seal(boolean checkpoint) {
+        shard.put(SPACE, state);
+        shard.seal().close();
+        if (checkpoint) {
+            shard.checkpoint();
+            shard.seal().close();
+        }
+        state = shard.traces(SPACE);
     }
 
     StoreRows rows() {

@@ -4,7 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.WeightedBatch;
 
 /** The batches of one cursor after another, each of which is made when its turn has come. */
-abstract class Stages implements BatchCursor {
+abstract class StagedCursor implements BatchCursor {
     private BatchCursor current = NONE;
 
     /** Does a bounded piece of work. Null at the end. */

@@ -6,7 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** A range of positions in a large partition, and what distant rows need to know of its rows, before an update and after it. */
-final class Page {
+final class RowPage {
     /** The page at one moment. */
     static final class Moment {
         /** Null if it shows no row. */
@@ -34,12 +34,12 @@ final class Page {
     /** What its trace holds for it, or null. */
     Object stored;
 
-    Page(byte[] start) {
+    RowPage(byte[] start) {
         this.start = start;
     }
 
-    static Page decode(byte[] start, ArrayValue stored) {
-        var page = new Page(start);
+    static RowPage decode(byte[] start, ArrayValue stored) {
+        var page = new RowPage(start);
         List<Object> fields = stored.elements();
         page.stored = stored;
         page.end = HexFormat.of().parseHex((String) fields.get(0));

@@ -17,7 +17,8 @@ import java.util.List;
  * @param given the columns of the store's rows that it gives
  * @param resultColumn the last of a store's row, which follows those that were fed
  */
-record Pass(Goal goal, Trace stored, Trace added, BitSet read, BitSet given, int resultColumn, WorkContext work) {
+record RankingPass(
+        Goal goal, Trace stored, Trace added, BitSet read, BitSet given, int resultColumn, WorkContext work) {
     enum Goal {
         /** The new state, and how the rows change. */
         CHANGES,
@@ -44,10 +45,10 @@ record Pass(Goal goal, Trace stored, Trace added, BitSet read, BitSet given, int
     }
 
     /** A position is made of all. */
-    Pass readingAllColumns() {
+    RankingPass readingAllColumns() {
         var all = new BitSet();
         all.set(0, shape().width());
-        return new Pass(goal, stored, added, all, given, resultColumn, work);
+        return new RankingPass(goal, stored, added, all, given, resultColumn, work);
     }
 
     BatchCursor scanAdded(List<PositionRange> ranges) {

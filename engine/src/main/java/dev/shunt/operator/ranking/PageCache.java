@@ -5,75 +5,79 @@ import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ArrayValue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The pages of one partition that a pass has needed so far. A partition that has none stored is one page. */
-final class Pages {
+final class PageCache {
     /** Pages grow with the number that are held, so that a partition of a million rows takes some thousands. */
     private static final int PAGES_FOR_EACH_ROW = 8;
 
     private static final int BYTES_OF_A_WIDE_ROW = 1 << 10;
+    private static final int MOST_SLICES_KEPT = 4;
 
     private final Calculation calculation;
-    private final Pass pass;
+    private final RankingPass pass;
     private final PageIndex index;
     private final byte[] partition;
-    private final NavigableMap<byte[], Page> held = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], RowPage> held = new TreeMap<>(Arrays::compareUnsigned);
+    private Revision lastRevision;
 
-    Pages(Calculation calculation, Pass pass, PageIndex index, byte[] partition) {
+    PageCache(Calculation calculation, RankingPass pass, PageIndex index, byte[] partition) {
         this.calculation = calculation;
         this.pass = pass;
         this.index = index;
         this.partition = partition;
     }
 
-    Page first() {
+    RowPage first() {
         return at(partition);
     }
 
     /** Null after the last. */
-    Page next(Page page) {
+    RowPage next(RowPage page) {
         return page.isLast() ? null : at(page.end);
     }
 
     /** Null before the first. */
-    Page previous(Page page) {
+    RowPage previous(RowPage page) {
         if (isFirst(page)) {
             return null;
         }
-        Page known = valueOf(held.lowerEntry(page.start));
+        RowPage known = valueOf(held.lowerEntry(page.start));
         return known != null && Arrays.equals(known.end, page.start)
                 ? known
                 : hold(index.findBefore(partition, page.start));
     }
 
-    boolean isFirst(Page page) {
+    boolean isFirst(RowPage page) {
         return page.start.length == partition.length;
     }
 
-    Page at(byte[] position) {
-        Page known = valueOf(held.floorEntry(position));
+    RowPage at(byte[] position) {
+        RowPage known = valueOf(held.floorEntry(position));
         return known != null && (known.isLast() || Arrays.compareUnsigned(position, known.end) < 0)
                 ? known
                 : hold(index.find(partition, position));
     }
 
-    private Page hold(List<Page> found) {
+    private RowPage hold(List<RowPage> found) {
         if (found.isEmpty()) {
-            var whole = new Page(partition);
-            for (Page.Moment moment : List.of(whole.before, whole.after)) {
+            var whole = new RowPage(partition);
+            for (RowPage.Moment moment : List.of(whole.before, whole.after)) {
                 moment.prefix = calculation.nothingAround().prefix();
                 moment.suffix = calculation.nothingAround().suffix();
             }
             return hold(List.of(whole));
         }
-        for (Page page : found) {
-            if (pass.goal() == Pass.Goal.READ) {
+        for (RowPage page : found) {
+            if (pass.goal() == RankingPass.Goal.READ) {
                 page.before.summary = null;
                 page.changed = true;
             }
@@ -83,40 +87,51 @@ final class Pages {
     }
 
     /** The first dirty page from a position on, or null. In a read all are dirty. */
-    Page firstDirty(byte[] from) {
-        if (pass.goal() == Pass.Goal.READ) {
+    RowPage firstDirty(byte[] from) {
+        if (pass.goal() == RankingPass.Goal.READ) {
             return at(from);
         }
-        Page page = valueOf(held.ceilingEntry(from));
+        RowPage page = valueOf(held.ceilingEntry(from));
         while (page != null && !page.isDirty()) {
             page = valueOf(held.higherEntry(page.start));
         }
         return page;
     }
 
-    private static Page valueOf(Map.Entry<byte[], Page> entry) {
+    private static RowPage valueOf(Map.Entry<byte[], RowPage> entry) {
         return entry == null ? null : entry.getValue();
     }
 
-    PositionRange range(Page first, Page last) {
+    PositionRange range(RowPage first, RowPage last) {
         return new PositionRange(partition, first.start, last.end);
     }
 
+    /** Its rows, slice by slice, and then null. */
+    Supplier<PartitionSlice> read(PositionRange range) {
+        if (lastRevision != null
+                && lastRevision.read.size() <= MOST_SLICES_KEPT
+                && Arrays.equals(range.start(), lastRevision.pieces.getFirst().start)
+                && Arrays.equals(range.end(), lastRevision.end)) {
+            return new ArrayDeque<>(lastRevision.read)::poll;
+        }
+        return pass.scan(range)::next;
+    }
+
     /** Gives no rows. It sums up a page's rows anew, and cuts it if it has grown. */
-    BatchCursor revise(Page page) {
+    BatchCursor revise(RowPage page) {
         return new Revision(page);
     }
 
     /** Once all changed pages have been revised, this carries their summaries outward for as long as they make a difference. */
-    Pages propagate() {
-        for (Page page = valueOf(held.firstEntry()); page != null; page = valueOf(held.higherEntry(page.start))) {
+    PageCache propagate() {
+        for (RowPage page = valueOf(held.firstEntry()); page != null; page = valueOf(held.higherEntry(page.start))) {
             Object[] prefix = prefixAfter(page.after);
             if (!page.isLast() && !Arrays.equals(prefix, prefixAfter(page.before))) {
                 next(page).after.prefix = prefix;
                 pass.work().check();
             }
         }
-        for (Page page = valueOf(held.lastEntry()); page != null; page = valueOf(held.lowerEntry(page.start))) {
+        for (RowPage page = valueOf(held.lastEntry()); page != null; page = valueOf(held.lowerEntry(page.start))) {
             Object[] suffix = suffixBefore(page.after);
             if (!isFirst(page) && !Arrays.equals(suffix, suffixBefore(page.before))) {
                 previous(page).after.suffix = suffix;
@@ -126,25 +141,25 @@ final class Pages {
         return this;
     }
 
-    private Object[] prefixAfter(Page.Moment page) {
+    private Object[] prefixAfter(RowPage.Moment page) {
         return page.summary == null ? page.prefix : calculation.extendPrefix(page.prefix, page.summary);
     }
 
-    private Object[] suffixBefore(Page.Moment page) {
+    private Object[] suffixBefore(RowPage.Moment page) {
         return page.summary == null ? page.suffix : calculation.extendSuffix(page.summary, page.suffix);
     }
 
     /** The last call. A page that shows no row leaves its range to the one before it, or if there is none, to the one after it. */
     void save() {
-        Page kept = null;
+        RowPage kept = null;
         boolean lostFirst = false;
-        for (Page page = valueOf(held.firstEntry()); page != null; ) {
+        for (RowPage page = valueOf(held.firstEntry()); page != null; ) {
             if (page.after.summary != null) {
                 write(kept);
                 kept = page;
                 if (lostFirst) {
                     delete(page);
-                    kept = Page.decode(partition, page.encode());
+                    kept = RowPage.decode(partition, page.encode());
                     kept.stored = null;
                     lostFirst = false;
                 }
@@ -164,21 +179,22 @@ final class Pages {
         write(kept);
     }
 
-    private void write(Page page) {
+    private void write(RowPage page) {
         ArrayValue encoded = page == null ? null : page.encode();
         if (encoded != null && !encoded.equals(page.stored)) {
             index.write(partition, page.start, encoded);
         }
     }
 
-    private void delete(Page page) {
+    private void delete(RowPage page) {
         if (page.stored != null) {
             index.write(partition, page.start, null);
         }
     }
 
     private final class Revision implements BatchCursor {
-        private final List<Page> pieces = new ArrayList<>();
+        private final List<RowPage> pieces = new ArrayList<>();
+        private final List<PartitionSlice> read = new ArrayList<>();
         private final SliceScan slices;
         private final byte[] end;
         private final Object[] suffix;
@@ -188,11 +204,11 @@ final class Pages {
 
         private WeightedBatch earlierRows;
 
-        Revision(Page page) {
+        Revision(RowPage page) {
             slices = pass.scan(range(page, page));
             end = page.end;
             suffix = page.before.suffix;
-            coarse = page.stored == null && pass.goal() != Pass.Goal.CHANGES;
+            coarse = page.stored == null && pass.goal() != RankingPass.Goal.CHANGES;
             page.size = 0;
             page.changed = false;
             page.before.summary = null;
@@ -202,7 +218,7 @@ final class Pages {
 
         @Override
         public WeightedBatch next() {
-            Slice slice = slices.next();
+            PartitionSlice slice = slices.next();
             return pass.work().evaluate(() -> {
                 if (slice == null) {
                     finish();
@@ -220,13 +236,13 @@ final class Pages {
                     : Math.clamp((held.size() + pieces.size()) / PAGES_FOR_EACH_ROW, pass.pageRows(), most);
         }
 
-        private void add(Slice slice) {
+        private void add(PartitionSlice slice) {
             long rowSize = 1 + slice.rows().heapBytes() / slice.size() / BYTES_OF_A_WIDE_ROW;
             for (int from = 0, until; from < slice.size(); from = until) {
                 if (pieces.getLast().size >= wantedSize()) {
-                    pieces.add(new Page(boundBefore(slice.rows(), from)));
+                    pieces.add(new RowPage(boundBefore(slice.rows(), from)));
                 }
-                Page piece = pieces.getLast();
+                RowPage piece = pieces.getLast();
                 until = (int) Math.min(slice.size(), from + Math.ceilDiv(wantedSize() - piece.size, rowSize));
                 piece.size += rowSize * (until - from);
                 piece.changed |= !Arrays.equals(slice.before(), from, until, slice.after(), from, until);
@@ -234,6 +250,9 @@ final class Pages {
                 append(piece.after, summarize(slice, slice.after(), from, until));
             }
             earlierRows = slice.rows();
+            if (read.size() <= MOST_SLICES_KEPT) {
+                read.add(slice);
+            }
         }
 
         /** The values that order the row, if the row before has others. A whole position may be very long. */
@@ -246,11 +265,13 @@ final class Pages {
             return pass.leadingParts(tied ? order.parts().size() : ordering, rows, row);
         }
 
-        private Object[] summarize(Slice slice, long[] weights, int from, int until) {
-            return Slice.showsAny(weights, from, until) ? calculation.summarize(slice, weights, from, until) : null;
+        private Object[] summarize(PartitionSlice slice, long[] weights, int from, int until) {
+            return PartitionSlice.showsAny(weights, from, until)
+                    ? calculation.summarize(slice, weights, from, until)
+                    : null;
         }
 
-        private void append(Page.Moment page, Object[] later) {
+        private void append(RowPage.Moment page, Object[] later) {
             if (later != null) {
                 page.summary = page.summary == null ? later : calculation.combine(page.summary, later);
             }
@@ -258,8 +279,8 @@ final class Pages {
 
         private void finish() {
             if (pieces.size() > 1 && pieces.getLast().size < wantedSize()) {
-                Page rest = pieces.removeLast();
-                Page last = pieces.getLast();
+                RowPage rest = pieces.removeLast();
+                RowPage last = pieces.getLast();
                 last.size += rest.size;
                 last.changed |= rest.changed;
                 append(last.before, rest.before.summary);
@@ -268,8 +289,8 @@ final class Pages {
             for (int number = 1; number < pieces.size(); number++) {
                 pieces.get(number).before.prefix = prefixAfter(pieces.get(number - 1).before);
             }
-            Page later = null;
-            for (Page piece : pieces.reversed()) {
+            RowPage later = null;
+            for (RowPage piece : pieces.reversed()) {
                 piece.end = later == null ? end : later.start;
                 piece.before.suffix = later == null ? suffix : suffixBefore(later.before);
                 piece.after.prefix = piece.before.prefix;

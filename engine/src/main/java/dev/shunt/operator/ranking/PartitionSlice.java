@@ -11,27 +11,27 @@ import java.util.List;
  * @param rows their own weights mean nothing
  * @param starts the first row of each partition, and then the number of rows. A partition may have none
  */
-record Slice(RowOrder order, WeightedBatch rows, long[] before, long[] after, int[] starts) {
+record PartitionSlice(RowOrder order, WeightedBatch rows, long[] before, long[] after, int[] starts) {
     /** Whole partitions that had no rows before. */
-    static Slice ofNew(BatchShape shape, WeightedBatch rows) {
+    static PartitionSlice ofNew(BatchShape shape, WeightedBatch rows) {
         int[] starts = shape.order().keyStarts(shape.partitionWidth(), rows);
-        return new Slice(shape.order(), rows, new long[rows.size()], rows.weights(), starts);
+        return new PartitionSlice(shape.order(), rows, new long[rows.size()], rows.weights(), starts);
     }
 
     /** Rows of one partition. */
-    static Slice merge(BatchShape shape, WeightedBatch stored, WeightedBatch added) {
+    static PartitionSlice merge(BatchShape shape, WeightedBatch stored, WeightedBatch added) {
         return merge(shape, stored, new int[] {0, stored.size()}, added, new int[] {0, added.size()});
     }
 
     /** Both have the same partitions. */
-    static Slice merge(
+    static PartitionSlice merge(
             BatchShape shape, WeightedBatch stored, int[] storedStarts, WeightedBatch added, int[] addedStarts) {
         RowOrder order = shape.order();
         if (stored.size() == 0) {
-            return new Slice(order, added, new long[added.size()], added.weights(), addedStarts);
+            return new PartitionSlice(order, added, new long[added.size()], added.weights(), addedStarts);
         }
         if (added.size() == 0) {
-            return new Slice(order, stored, stored.weights(), stored.weights(), storedStarts);
+            return new PartitionSlice(order, stored, stored.weights(), stored.weights(), storedStarts);
         }
         var picked = new int[stored.size() + added.size()];
         var before = new long[picked.length];
@@ -58,7 +58,8 @@ record Slice(RowOrder order, WeightedBatch rows, long[] before, long[] after, in
             }
             starts[partition] = count;
         }
-        return new Slice(order, shape.concatenate(List.of(stored, added)).select(picked, count), before, after, starts);
+        return new PartitionSlice(
+                order, shape.concatenate(List.of(stored, added)).select(picked, count), before, after, starts);
     }
 
     /** Finds another batch's row among some rows, as {@link Arrays#binarySearch} does. */
@@ -78,20 +79,21 @@ record Slice(RowOrder order, WeightedBatch rows, long[] before, long[] after, in
     }
 
     /** Slices of one partition that follow one another. */
-    static Slice concatenate(BatchShape shape, List<Slice> slices) {
+    static PartitionSlice concatenate(BatchShape shape, List<PartitionSlice> slices) {
         if (slices.size() <= 1) {
             return slices.isEmpty() ? merge(shape, WeightedBatch.EMPTY, WeightedBatch.EMPTY) : slices.getFirst();
         }
-        WeightedBatch rows = shape.concatenate(slices.stream().map(Slice::rows).toList());
+        WeightedBatch rows =
+                shape.concatenate(slices.stream().map(PartitionSlice::rows).toList());
         var before = new long[rows.size()];
         var after = new long[rows.size()];
         int offset = 0;
-        for (Slice slice : slices) {
+        for (PartitionSlice slice : slices) {
             System.arraycopy(slice.before, 0, before, offset, slice.size());
             System.arraycopy(slice.after, 0, after, offset, slice.size());
             offset += slice.size();
         }
-        return new Slice(shape.order(), rows, before, after, new int[] {0, rows.size()});
+        return new PartitionSlice(shape.order(), rows, before, after, new int[] {0, rows.size()});
     }
 
     static boolean showsAny(long[] weights, int from, int until) {

@@ -10,7 +10,7 @@ import java.util.BitSet;
 import java.util.HexFormat;
 
 /** ROW_NUMBER, RANK or DENSE_RANK. Rows that the order ties are <em>peers</em>. */
-final class Ranks implements Calculation {
+final class RankFunction implements Calculation {
     /**
      * A summary. What this kind of rank does not depend on stays 0 or null.
      *
@@ -36,7 +36,7 @@ final class Ranks implements Calculation {
     private final int orderWidth;
     private final int peerParts;
 
-    Ranks(Store.Ranking ranking) {
+    RankFunction(Store.Ranking ranking) {
         kind = ranking.kind();
         limit = ranking.limit().orElse(Long.MAX_VALUE);
         orderWidth = ranking.order().size();
@@ -56,7 +56,7 @@ final class Ranks implements Calculation {
     }
 
     @Override
-    public Object[] summarize(Slice slice, long[] weights, int from, int until) {
+    public Object[] summarize(PartitionSlice slice, long[] weights, int from, int until) {
         long rows = 0;
         long groups = 0;
         long beforeLast = 0;
@@ -85,7 +85,7 @@ final class Ranks implements Calculation {
                         .values();
     }
 
-    private Object peersOf(Slice slice, int row) {
+    private Object peersOf(PartitionSlice slice, int row) {
         var values = new Object[orderWidth];
         int firstColumn = slice.rows().columns().length - orderWidth;
         for (int key = 0; key < orderWidth; key++) {
@@ -120,7 +120,11 @@ final class Ranks implements Calculation {
 
     @Override
     public Ranked evaluate(
-            Slice slice, Surroundings before, Surroundings after, Pass pass, WorkContext.Reservation memory) {
+            PartitionSlice slice,
+            Surroundings before,
+            Surroundings after,
+            RankingPass pass,
+            WorkContext.Reservation memory) {
         return new Ranked(
                 slice,
                 pass,
@@ -129,7 +133,7 @@ final class Ranks implements Calculation {
     }
 
     /** The rank of each row's first copy. A row that is not shown gets the one that it would have. */
-    private long[] rank(Slice slice, long[] weights, Tally prefix) {
+    private long[] rank(PartitionSlice slice, long[] weights, Tally prefix) {
         var ranks = new long[slice.size()];
         int[] starts = slice.starts();
         if (kind == RankKind.ROW_NUMBER) {
@@ -169,7 +173,7 @@ final class Ranks implements Calculation {
         private final boolean givesRanks;
         private final boolean numbersCopies;
 
-        private Ranked(Slice slice, Pass pass, long[] oldRanks, long[] newRanks) {
+        private Ranked(PartitionSlice slice, RankingPass pass, long[] oldRanks, long[] newRanks) {
             super(slice, pass);
             this.oldRanks = oldRanks;
             this.newRanks = newRanks;
