@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.locks.StampedLock;
 
 /** A file that any threads read through memory. See journal/run-format.md for how that compares with {@code pread}. */
 final class MappedFile {
@@ -20,6 +21,9 @@ final class MappedFile {
 
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
+
+    /** Closing waits for the readers. Otherwise the JVM would stop them with an exception, and interrupt their threads too. */
+    private final StampedLock lock = new StampedLock();
 
     /** Threads may lose each other's writes to these. */
     private int coldCalls;
@@ -42,33 +46,44 @@ final class MappedFile {
         if (offset + length > size()) {
             throw new EOFException();
         }
+        long stamp = lock.tryReadLock();
+        if (stamp == 0) {
+            return false;
+        }
         try {
             MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, at, length);
             deliverFault();
             return true;
-        } catch (IllegalStateException _) {
-            return false;
         } catch (InternalError _) {
             throw new UnreadablePage();
+        } finally {
+            lock.unlockRead(stamp);
         }
     }
 
-    /** Java has no prefetch, but loads that nothing waits for do as well. Any trouble is left for the reads to find. */
+    /** Java has no prefetch, but loads that nothing waits for do as well.  */
     void prefetch(long[] offsets, int[] lengths, int count) {
-        if (offsets[count - 1] + lengths[count - 1] > size()) {
+        long stamp = offsets[count - 1] + lengths[count - 1] > size() ? 0 : lock.tryReadLock();
+        if (stamp == 0) {
             return;
         }
+        try {
+            fetch(offsets, lengths, count);
+            deliverFault();
+        } catch (InternalError _) {
+            // The read of that block will report it.
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    private void fetch(long[] offsets, int[] lengths, int count) {
         boolean cold = coldCalls > 0;
         for (int block = 0; cold && block < count; block++) {
             ReadAhead.request(bytes.address() + offsets[block], lengths[block]);
         }
         long start = System.nanoTime();
-        try {
-            touch(offsets, lengths, count);
-            deliverFault();
-        } catch (IllegalStateException | InternalError _) {
-            return;
-        }
+        touch(offsets, lengths, count);
         if (cold || System.nanoTime() - start > SLOW_NANOS) {
             coldCalls = cold ? coldCalls - 1 : COLD_CALLS;
         }
@@ -94,8 +109,9 @@ final class MappedFile {
         var _ = Thread.holdsLock(this);
     }
 
-    /** Gives back the disk space of a deleted file at once. A read that is under way fails, and does not crash. */
+    /** Gives back the disk space of a deleted file at once. It is called only once. */
     void close() {
+        var _ = lock.writeLock();
         arena.close();
     }
 
