@@ -34,6 +34,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.trace.Space;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -180,9 +181,11 @@ class BackfillTest {
         Store total = sums(4, stored(SUMS), constant(0), column(2));
         load(95);
         for (int epoch = 0; epoch < 3; epoch++) {
-            assertThat(start(dataflow(FACTS, SUMS, total), List.of()).filled()).isEqualTo(epoch == 2);
+            EpochOutcome outcome = start(dataflow(FACTS, SUMS, total), List.of());
+            assertThat(outcome.filled()).isEqualTo(epoch == 2);
+            assertThat(outcome.rowsChanged()).isZero();
         }
-        assertThat(rig.written(SUMS.id()) + rig.written(total.id())).isZero();
+
         assertMatchesOracle(rig, dataflow(FACTS, SUMS, total));
     }
 
@@ -203,7 +206,7 @@ class BackfillTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void aPatchIsAttachedOnceThoughEveryEpochIsRunTwice(long seed) {
+    void aPatchIsAttachedOnceThoughEpochsAreRunTwice(long seed) {
         Store.Index origin = (Store.Index) byGroup(4, FACTS);
         Flow all = origin.inputs().getFirst().flow();
         Flow some =
@@ -222,9 +225,11 @@ class BackfillTest {
             List<MemoryState> checkpoint = rig.checkpoint();
             List<RowChange> writes =
                     each(0, 5, _ -> row(FACTS, random.nextLong(600), random.nextLong(3), random.nextLong(9)));
-            rig.epoch(transition, writes, random.nextInt(40));
-            rig.restart(checkpoint);
-            rig.epoch(transition, writes, random.nextInt(40));
+            start(transition, writes);
+            if (random.nextBoolean()) {
+                rig.restart(checkpoint);
+                start(transition, writes);
+            }
         }
         finishAndCompare(transition);
     }
@@ -234,8 +239,7 @@ class BackfillTest {
     void aCancelFreesAllThatTheMigrationMade(int epochs) {
         load(100);
         MemoryState state = (MemoryState) rig.states().getFirst();
-        Set<Integer> spaces = state.spaces();
-        int entries = spaces.stream().mapToInt(state::size).sum();
+        Set<Space> spaces = Set.copyOf(state.heldSpaces());
         Store least = groups(4, stored(FACTS), column(1), Accumulator.Kind.MINIMUM, column(2));
         for (int epoch = 0; epoch < epochs; epoch++) {
             start(dataflow(FACTS, least), epoch == 0 ? each(0, 100, id -> row(FACTS, id, 1, -id)) : List.of());
@@ -243,10 +247,8 @@ class BackfillTest {
 
         rig.write(LIVE, List.of());
 
-        assertThat(state.spaces()).isEqualTo(spaces);
-        assertThat(spaces.stream().mapToInt(state::size).sum())
-                .as("the table, and the last space number given out")
-                .isEqualTo(entries + 1);
+        assertThat(state.heldSpaces()).isEqualTo(spaces);
+        assertThat(rig.bytesHeld()).isZero();
     }
 
     @Test

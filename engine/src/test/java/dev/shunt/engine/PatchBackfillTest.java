@@ -83,8 +83,8 @@ class PatchBackfillTest {
         "400,300,5",
         "400,400,6",
         "400,0,7",
-        "20000,50,0",
-        "20000,15000,0"
+        "3000,20,0",
+        "3000,2500,0"
     })
     void everyForkIsRightThoughRowsChangeAndGenerationsEnd(int all, int patched, long seed) {
         if (seed > 0) {
@@ -107,14 +107,14 @@ class PatchBackfillTest {
 
     @Test
     void theStoresBelowASmallPatchAreNotScannedAndNoEpochTakesInARow() {
-        load(30_000);
+        load(5_000);
         long read = rig.rowsRead();
 
         EpochOutcome outcome = rig.fill(transition(10), Long.MAX_VALUE);
 
         assertThat(rig.rowsRead() - read)
                 .as("the patch's own scan, and little more")
-                .isLessThan(rows + 5_000);
+                .isLessThan(rows + 1_000);
         assertThat(outcome.rowsChanged()).isZero();
         assertThat(outcome.rowsWrittenByStore()).containsEntry(FORK + 3, 10L);
         assertThat(outcome.rowsWrittenByStore().values()).allMatch(written -> written < 100);

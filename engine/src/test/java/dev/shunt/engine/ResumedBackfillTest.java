@@ -61,7 +61,7 @@ class ResumedBackfillTest {
     void eachRowAndEachChangeCountsOnceAndNothingIsLeft(Source source) {
         Dataflow transition = transition(source);
         load();
-        int spaces = rig.states().getFirst().spaces().size();
+        int spaces = rig.states().getFirst().heldSpaces().size();
         rig.failingOverBetweenRanges();
 
         for (int epoch = 0;
@@ -75,7 +75,7 @@ class ResumedBackfillTest {
         assertThat(rig.rangesSaved()).isGreaterThan(1);
         assertMatchesOracle(rig, transition);
         rig.write(LIVE, List.of());
-        assertThat(rig.states().getFirst().spaces()).hasSize(spaces);
+        assertThat(rig.states().getFirst().heldSpaces()).hasSize(spaces);
     }
 
     /** So a checkpoint may hold the chunks of half a range, and a buffer that the replay adds to again. */
@@ -110,14 +110,14 @@ class ResumedBackfillTest {
     void aBackfillThatIsGivenUpLeavesNothingOfItsRanges() {
         Dataflow transition = transition(stored(FACTS));
         load();
-        int spaces = rig.states().getFirst().spaces().size();
+        int spaces = rig.states().getFirst().heldSpaces().size();
         rig.failingOverBetweenRanges();
         while (rig.rangesSaved() < 2) {
             rig.epoch(transition, writes(), 500);
         }
 
         rig.write(LIVE, writes());
-        assertThat(rig.states().getFirst().spaces()).hasSize(spaces);
+        assertThat(rig.states().getFirst().heldSpaces()).hasSize(spaces);
 
         rig.restart(rig.checkpoint());
         rig.fill(transition, ROWS);

@@ -5,6 +5,7 @@ import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class BulkBuilder {
     final SortedSet<ShardId> led;
     final TaskScheduler scheduler;
     final ShuffleMemory memory;
+    final WorkContext sharedByScans;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
 
@@ -60,8 +62,11 @@ public final class BulkBuilder {
         }
     }
 
-    public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources resources) {
-        this.resources = resources;
+    public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources lent) {
+        long bytes = lent.limit().bytes();
+        // So that an epoch always finds its own share of the node's pool.
+        this.resources = lent.drawingOn(lent.pool().child("a node's backfills", bytes));
+        this.sharedByScans = resources.pool().child("what scans keep at hand", bytes / 4);
         this.leaders = List.copyOf(leaders);
         this.peers = new TreeSet<>(leaders);
         this.peers.remove(self);
@@ -109,7 +114,7 @@ public final class BulkBuilder {
         ScanPoint start = snapshot.saved().points().get(plan.passNumbers.getFirst());
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
         plan.backfills.forEach(backfill -> backfill.count(plan.fills, new ScanCount(start.rowsRead(), 0)));
-        scheduler.add(new ScanTask(this, new ShardScan(plan, shard, snapshot, start, resources), 0));
+        scheduler.add(new ScanTask(this, new ScanPieces(plan, shard, snapshot, start, this), 0));
     }
 
     private void deliverEarly(long next) {
@@ -254,6 +259,6 @@ public final class BulkBuilder {
     public CompletableFuture<Void> close() {
         retain(Set.of());
         announce();
-        return scheduler.close();
+        return scheduler.close().thenRun(resources.pool()::close);
     }
 }

@@ -24,7 +24,7 @@ final class ScanTask implements BuildTask {
     private static final long MOST_BYTES_OF_A_PART = 4 << 20;
 
     private final BulkBuilder builder;
-    private final ShardScan scan;
+    private final ScanPieces scan;
     private final ScanPlan plan;
     private final long number;
     private final NodeLimit limit;
@@ -47,7 +47,7 @@ final class ScanTask implements BuildTask {
     private long rowsCharged;
     private long rowsReported;
 
-    ScanTask(BulkBuilder builder, ShardScan scan, long number) {
+    ScanTask(BulkBuilder builder, ScanPieces scan, long number) {
         this.builder = builder;
         this.scan = scan;
         this.number = number;

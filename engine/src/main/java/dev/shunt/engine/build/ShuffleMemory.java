@@ -26,7 +26,10 @@ final class ShuffleMemory {
 
     ShuffleMemory(BuildResources resources) {
         heapBytes = resources.heapBytes();
-        inPool = resources.pool().newReservation();
+        inPool = resources
+                .pool()
+                .child("the shuffle", resources.limit().bytes() / 2)
+                .newReservation();
     }
 
     boolean allowsScans() {

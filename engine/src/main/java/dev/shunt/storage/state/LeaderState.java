@@ -24,7 +24,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * A led shard. While one thread works on it as a {@link ShardState}, any other may call {@link #cut} and {@link #close}. It has no
@@ -151,13 +151,15 @@ public class LeaderState implements ShardState {
     public synchronized StateSnapshot seal() {
         checkOpen();
         for (Cut.Filed each : filed) {
-            replace(each.replacements(), contents -> !contents.onHeap().isEmpty());
+            replace(each.replacements(), (_, contents) -> !contents.onHeap().isEmpty());
         }
         filed.clear();
         filedMuch = false;
+        // A merge may have begun before a space was frozen, whose readers rely on its very runs.
         merges.collect(
                 spaces.keySet(),
-                results -> replace(results, contents -> !contents.filed().isEmpty()));
+                results -> replace(
+                        results, (space, contents) -> !contents.filed().isEmpty() && !MergePolicy.isFrozen(space)));
         List.copyOf(written).forEach(this::mergeOnHeap);
         merges.start(spaces);
         if (!written.isEmpty()) {
@@ -166,9 +168,11 @@ public class LeaderState implements ShardState {
         return new SealSnapshot(seal, heap.sealed(heapBytes, !cutRuns.isEmpty()));
     }
 
-    private void replace(Replacements replacements, Predicate<SpaceContents> mayFit) {
+    private void replace(Replacements replacements, BiPredicate<Space, SpaceContents> mayFit) {
         for (Map.Entry<Space, SpaceContents> each : spaces.entrySet()) {
-            SpaceContents next = mayFit.test(each.getValue()) ? replacements.applyTo(each.getValue()) : each.getValue();
+            SpaceContents next = mayFit.test(each.getKey(), each.getValue())
+                    ? replacements.applyTo(each.getValue())
+                    : each.getValue();
             if (!next.equals(each.getValue())) {
                 set(each.getKey(), next);
             }

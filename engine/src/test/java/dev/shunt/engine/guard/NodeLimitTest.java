@@ -361,13 +361,15 @@ class NodeLimitTest {
     }
 
     @Test
-    void aBackfillOfLongRowsIsStoppedBeforeTheirIndexHoldsThemAll() {
+    void aBackfillOfLongKeysEndsWithinItsLimit() {
         engine.within(SMALL);
         apply("SELECT 1");
         write(100, id -> row(id, 0, "x" + id));
 
-        assertStopped(() -> apply("SELECT rpad(body, 90000, body), count(*) FROM t GROUP BY 1"))
-                .hasMessageContaining("index");
+        apply("SELECT rpad(body, 90000, body), count(*) FROM t GROUP BY 1");
+
+        assertThat(engine.read(live.catalog().relations().get("v").flows().getFirst()))
+                .hasSize(100);
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One shard's way through one pass. It hands out pieces in the order of their keys, to one task at a time, and any number run at once. */
-final class ShardScan {
+final class ScanPieces {
     /** @param rows about how many it has at most */
     private record Piece(PositionRange keys, long rows) {}
 
@@ -22,12 +22,12 @@ final class ShardScan {
     private final AtomicInteger tasks = new AtomicInteger();
     private PassRows rows;
 
-    ShardScan(ScanPlan plan, int shard, ShardSnapshot snapshot, ScanPoint start, BuildResources resources) {
+    ScanPieces(ScanPlan plan, int shard, ShardSnapshot snapshot, ScanPoint start, BulkBuilder builder) {
         this.plan = plan;
         this.shard = shard;
         this.snapshot = snapshot;
-        this.resources = resources;
-        shared = resources.pool().child("a backfill's scan", resources.heapBytes() / 4);
+        resources = builder.resources;
+        shared = builder.sharedByScans.child("a backfill's scan", Long.MAX_VALUE);
         resumes = start.position() == null || start.position().length > 0;
         if (start.position() != null) {
             pieces.add(
