@@ -68,11 +68,7 @@ JOIN routes r ON r.firm = s.firm AND r.depot = s.depot
     void theFirstRowOfAFirmDoesNotSendAllItsOthersThroughASubquery(String correlation) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, closedDepots(correlation))) {
-            long before = rig.rowsTouched();
-
-            rig.mirror("INSERT INTO closures VALUES (1, 7)");
-
-            assertThat(rig.rowsTouched() - before).isLessThan(ROWS);
+            assertThat(rig.rowsTouchedBy("INSERT INTO closures VALUES (1, 7)")).isLessThan(ROWS);
             rig.verify("after the write");
         }
     }

@@ -187,11 +187,8 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
     private static void oneWriteReadsNoWholeTable(String query) throws SQLException {
         try (Connection postgres = Postgres.shared().freshDatabase();
                 PlannerRig rig = loaded(postgres, query)) {
-            long before = rig.rowsTouched();
-
-            rig.mirror("INSERT INTO parcels VALUES (0, 0, '0', '{a}', 1)");
-
-            assertThat(rig.rowsTouched() - before).isLessThan(ROWS / 4);
+            assertThat(rig.rowsTouchedBy("INSERT INTO parcels VALUES (0, 0, '0', '{a}', 1)"))
+                    .isLessThan(ROWS / 4);
             rig.verify("after the write");
         }
     }

@@ -111,6 +111,18 @@ final class PlannerRig implements AutoCloseable {
         engine.write(running, changes);
     }
 
+    /** Like {@link #mirror} for an INSERT, but it writes only the new rows. It gives the number of rows that this reads and writes. */
+    long rowsTouchedBy(String insert) throws SQLException {
+        List<RowChange> old = changesOf(wholeTables());
+        Postgres.execute(postgres, insert);
+        var added = new ArrayList<>(changesOf(wholeTables()));
+        added.removeIf(row ->
+                old.stream().anyMatch(had -> had.table().equals(row.table()) && Arrays.equals(had.key(), row.key())));
+        long before = rowsTouched();
+        engine.write(running, added);
+        return rowsTouched() - before;
+    }
+
     /** Moves the clock, and gives the number of rows that this reads and writes. */
     long tick(Instant from, Instant to) {
         Catalog.Writable ticks = live.catalog().tables().get(ClockTables.TICKS);
