@@ -44,7 +44,6 @@ final class Sampler {
         this.store = store;
         this.work = work;
         memory = work.newReservation();
-        rows = Operators.of(store).rows(state);
         trace = state.entrySet().stream()
                 .filter(part -> !(store instanceof Store.Groups groups)
                         || PartShape.accumulatorsIn(part.getKey())
@@ -52,6 +51,7 @@ final class Sampler {
                 .map(part -> store instanceof Store.Ranking ? RankingOperator.rowsOf(state) : part.getValue())
                 .findFirst()
                 .orElse(null);
+        rows = Operators.of(store).rows(state);
         columns.set(
                 0,
                 switch (store) {

@@ -26,6 +26,7 @@ final class DirtyPages extends StagedCursor {
     private final Calculation calculation;
     private final RankingPass pass;
     private final PageCache pages;
+    private final PositionRange range;
     private final WorkContext.Reservation memory;
     private final WorkContext.Reservation memoryOfResults;
 
@@ -40,20 +41,22 @@ final class DirtyPages extends StagedCursor {
     /** No row before this position may be given any more. */
     private byte[] given;
 
-    DirtyPages(Calculation calculation, RankingPass pass, PageCache pages, byte[] partition) {
+    DirtyPages(Calculation calculation, RankingPass pass, PageCache pages, PositionRange range) {
+        byte[] partition = range.prefix();
+        this.range = range;
         this.calculation = calculation;
         this.pass = pass;
         this.pages = pages;
         memory = pass.work().newReservation(RankingPass.ONE_PARTITION);
         memoryOfResults = pass.work().newReservation(RankingPass.ONE_PARTITION);
-        given = partition;
+        given = range.start();
         if (calculation instanceof WindowFunctions window && window.readsWholePartitions()) {
             oldOfAll = window.ofWholePartition(pass.stored(), partition, pass.work());
             newOfAll = window.ofWholePartition(pass.stored().plus(pass.added(), pass.work()), partition, pass.work());
             markFirstRow(false);
             markFirstRow(true);
         }
-        nextDirty = pages.firstDirty(partition);
+        nextDirty = pages.firstDirty(range.start());
     }
 
     private void markFirstRow(boolean isNew) {
@@ -77,7 +80,7 @@ final class DirtyPages extends StagedCursor {
         do {
             last = nextDirty;
             size += last.size;
-            nextDirty = last.isLast() ? null : pages.firstDirty(last.end);
+            nextDirty = last.isLast() || !range.contains(last.end) ? null : pages.firstDirty(last.end);
         } while (nextDirty != null
                 && Arrays.equals(last.end, nextDirty.start)
                 && size < Math.max(pass.work().sizes().batchRows(), contextRows));
@@ -104,10 +107,10 @@ final class DirtyPages extends StagedCursor {
                 all.order(), all.rows(), within(all, all.before(), old), within(all, all.after(), now), all.starts());
         Results results = calculation.evaluate(slice, around(old, false), around(now, true), pass, memoryOfResults);
 
-        Results.Span reached = results.around(new Results.Span(find(slice, first.start), findEnd(slice, last)));
+        Results.Span reached = results.around(new Results.Span(find(slice, first.start), findEnd(slice, last.end)));
         var span = new Results.Span(
                 Math.max(reached.from(), find(slice, given)),
-                nextDirty == null ? reached.until() : Math.min(reached.until(), find(slice, nextDirty.start)));
+                Math.min(reached.until(), findEnd(slice, nextDirty == null ? range.end() : nextDirty.start)));
         if (!results.hasFramesOf(span, false, old.moreBefore, old.moreAfter)
                 || !results.hasFramesOf(span, true, now.moreBefore, now.moreAfter)) {
             return null;
@@ -180,7 +183,7 @@ final class DirtyPages extends StagedCursor {
     private static long[] within(PartitionSlice slice, long[] weights, Context context) {
         var kept = new long[slice.size()];
         int from = find(slice, context.first.start);
-        System.arraycopy(weights, from, kept, from, findEnd(slice, context.last) - from);
+        System.arraycopy(weights, from, kept, from, findEnd(slice, context.last.end) - from);
         return kept;
     }
 
@@ -193,8 +196,8 @@ final class DirtyPages extends StagedCursor {
         return new Calculation.Surroundings(context.first.moment(isNew).prefix, suffix);
     }
 
-    private static int findEnd(PartitionSlice slice, RowPage page) {
-        return page.isLast() ? slice.size() : find(slice, page.end);
+    private static int findEnd(PartitionSlice slice, byte[] end) {
+        return end.length == 0 ? slice.size() : find(slice, end);
     }
 
     /** The first row from a position on. */

@@ -10,6 +10,7 @@ import java.util.List;
 final class PagedPartition extends StagedCursor {
     private final Calculation calculation;
     private final RankingPass pass;
+    private final PositionRange range;
     private final byte[] partition;
     private final PageCache pages;
 
@@ -19,10 +20,12 @@ final class PagedPartition extends StagedCursor {
     private boolean isRevisedToTheEnd;
     private boolean computed;
 
-    PagedPartition(Calculation calculation, RankingPass pass, PageIndex index, byte[] partition) {
+    /** @param range its prefix is the partition. Only a read may want less than all of that */
+    PagedPartition(Calculation calculation, RankingPass pass, PageIndex index, PositionRange range) {
         this.calculation = calculation;
         this.pass = pass;
-        this.partition = partition;
+        this.range = range;
+        partition = range.prefix();
         pages = new PageCache(calculation, pass.readingAllColumns(), index, partition);
         unrevised = pass.goal() == RankingPass.Goal.READ && pages.first().stored != null ? null : partition;
     }
@@ -41,7 +44,7 @@ final class PagedPartition extends StagedCursor {
         }
         if (!computed && pass.goal() != RankingPass.Goal.ATTACH) {
             computed = true;
-            return new DirtyPages(calculation, pass, pages, partition);
+            return new DirtyPages(calculation, pass, pages, range);
         }
         if (pass.goal() != RankingPass.Goal.READ) {
             pages.save();

@@ -92,10 +92,7 @@ abstract class PartitionStages extends StagedCursor {
         int next = Positions.first(
                 0, all.size(), range -> Arrays.compareUnsigned(all.get(range).start(), partition) > 0);
         var rest = new ArrayList<PositionRange>();
-        beyond(partition)
-                .map(all.get(Math.max(0, next - 1))::from)
-                .filter(range -> range.contains(range.start()))
-                .ifPresent(rest::add);
+        beyond(partition, all.get(Math.max(0, next - 1))).ifPresent(rest::add);
         rest.addAll(all.subList(Math.max(1, next), all.size()));
         ranges = () -> rest;
         rows = pass.scanAdded(rest);
@@ -103,15 +100,11 @@ abstract class PartitionStages extends StagedCursor {
         ahead = null;
     }
 
-    /** The least bound after all positions that start with a key. */
-    private static Optional<byte[]> beyond(byte[] key) {
-        for (int last = key.length - 1; last >= 0; last--) {
-            if (key[last] != -1) {
-                byte[] bound = Arrays.copyOf(key, last + 1);
-                bound[last]++;
-                return Optional.of(bound);
-            }
-        }
-        return Optional.empty();
+    /** What is left of a range after one partition. */
+    static Optional<PositionRange> beyond(byte[] partition, PositionRange range) {
+        return PositionRange.within(partition)
+                .upperBound()
+                .map(range::from)
+                .filter(rest -> rest.contains(rest.start()));
     }
 }

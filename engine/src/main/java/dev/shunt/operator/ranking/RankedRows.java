@@ -8,19 +8,68 @@ import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
+import dev.shunt.operator.Sequence;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The rows of a ranking or a window, as they are read. A range must not start or end within a partition. */
+/** The rows of a ranking or a window, as they are read. Under a limit, or a call that reads whole partitions, a range that
+ * starts within a partition is taken for all of that. */
 record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements StoreRows {
     @Override
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
         RankingPass pass = operator.pass(RankingPass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
+        return cutsPartitions() && ranges.size() == 1 ? cut(pass, ranges.getFirst()) : whole(pass, ranges);
+    }
+
+    private boolean cutsPartitions() {
+        return operator.keepsPages()
+                && !(operator.calculation() instanceof WindowFunctions window && window.readsWholePartitions());
+    }
+
+    private BatchCursor whole(RankingPass pass, List<PositionRange> ranges) {
         return new Reading(this, pass, pass.scanAdded(ranges), () -> ranges);
+    }
+
+    /** The end of one partition, then whole ones, and then the start of another. */
+    private BatchCursor cut(RankingPass pass, PositionRange range) {
+        byte[] first = partitionAround(range.start(), range, pass);
+        byte[] last = partitionAround(range.end(), range, pass);
+        if (first != null && Arrays.equals(first, last)) {
+            return part(pass, first, range);
+        }
+        PositionRange upToLast = last == null ? range : range.before(last);
+        List<PositionRange> between = first != null
+                ? PartitionStages.beyond(first, upToLast).stream().toList()
+                : last != null && last.length == 0 ? List.of() : List.of(upToLast);
+        return Sequence.of(
+                List.of(part(pass, first, range), whole(pass, between), part(pass, last, range)), rows -> rows);
+    }
+
+    /** Null unless the bound lies within a partition. */
+    private byte[] partitionAround(byte[] bound, PositionRange range, RankingPass pass) {
+        if (bound.length <= range.prefix().length) {
+            return null;
+        }
+        WeightedBatch next = SliceScan.nextRows(pass.scanAdded(List.of(PositionRange.ALL.from(bound))));
+        byte[] partition = next.size() == 0 ? bound : pass.partitionOf(next, 0);
+        return Arrays.compareUnsigned(partition, bound) < 0 ? partition : null;
+    }
+
+    private BatchCursor part(RankingPass pass, byte[] partition, PositionRange range) {
+        if (partition == null) {
+            return BatchCursor.NONE;
+        }
+        byte[] start = Arrays.compareUnsigned(partition, range.start()) > 0 ? partition : range.start();
+        return new PagedPartition(
+                operator.calculation(),
+                pass,
+                new PageIndex(pages, pass.work()),
+                new PositionRange(partition, start, range.end()));
     }
 
     @Override
@@ -37,7 +86,13 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
 
     @Override
     public List<PositionRange> split(PositionRange range, int keyWidth, long size, WorkContext work) {
-        return rows.split(range, Math.min(keyWidth, operator.store().keyWidth()), size, work);
+        return rows.split(
+                range,
+                cutsPartitions()
+                        ? keyWidth
+                        : Math.min(keyWidth, operator.store().keyWidth()),
+                size,
+                work);
     }
 
     @Override
@@ -75,7 +130,8 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
         BatchCursor ofLarge(byte[] partition) {
             return calculation instanceof RankFunction ranks
                     ? new RankScan(ranks, pass, partition)
-                    : new PagedPartition(calculation, pass, new PageIndex(pages, pass.work()), partition);
+                    : new PagedPartition(
+                            calculation, pass, new PageIndex(pages, pass.work()), PositionRange.within(partition));
         }
 
         @Override

@@ -47,7 +47,7 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
     @Override
     BatchCursor ofLarge(byte[] partition) {
         return operator.keepsPages()
-                ? new PagedPartition(operator.calculation(), pass, index, partition)
+                ? new PagedPartition(operator.calculation(), pass, index, PositionRange.within(partition))
                 : new RankScan((RankFunction) operator.calculation(), pass, partition);
     }
 

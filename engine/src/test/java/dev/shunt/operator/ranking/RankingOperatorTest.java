@@ -15,6 +15,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
+import dev.shunt.operator.Sequence;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;
@@ -99,6 +100,12 @@ class RankingOperatorTest {
                 assertSame(
                         store,
                         Batches.rows(rig.rows().read(List.of(PositionRange.ALL), columns, work)),
+                        after,
+                        columns);
+                List<PositionRange> pieces = rig.rows().split(PositionRange.ALL, Integer.MAX_VALUE, pick(15, 70), work);
+                assertSame(
+                        store,
+                        Batches.rows(Sequence.of(pieces, piece -> rig.rows().read(List.of(piece), columns, work))),
                         after,
                         columns);
                 if (store.keyWidth() > 0) {
