@@ -3,6 +3,8 @@ package dev.shunt.operator.join;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.StoreRows;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
@@ -21,6 +23,9 @@ final class LoadedCopies {
     /** An ordinary epoch, or a read by key, asks for fewer batches than this, and loads nothing. */
     private static final int FREE_BATCHES = 2;
 
+    /** Some fifty scans of that much would fill what all of a node's queries may hold. */
+    private static final long BYTES_OF_A_CURSOR = Runtime.getRuntime().maxMemory() / 256;
+
     private final Map<LookupSide, Copy> copies = new ConcurrentHashMap<>();
     private final WorkContext memory;
 
@@ -31,7 +36,7 @@ final class LoadedCopies {
 
     /** A context for the copies of one cursor, which leaves the rest of the work's memory to what cannot do without. */
     static WorkContext shareOf(WorkContext work) {
-        return work.child(work.toString(), 48 << 20);
+        return work.child(work.toString(), BYTES_OF_A_CURSOR);
     }
 
     /** Null unless the copy has been loaded. */
@@ -71,7 +76,11 @@ final class LoadedCopies {
             try {
                 load((long) ROWS_LOADED_FOR_A_PROBE * facts);
                 return true;
-            } catch (WorkFailure.OutOfMemory _) {
+            } catch (WorkFailure.OutOfMemory | SqlException refusal) {
+                // A query's memory is refused with an error for its client.
+                if (refusal instanceof SqlException other && other.state() != SqlState.OUT_OF_MEMORY) {
+                    throw other;
+                }
                 pieces.clear();
                 cursor = null;
                 loading.close();

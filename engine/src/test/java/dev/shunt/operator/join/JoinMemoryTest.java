@@ -15,7 +15,9 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.join.JoinRig.Contents;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.Type;
+import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -119,8 +121,11 @@ class JoinMemoryTest {
         assertThat(rig.work.bytes()).isZero();
     }
 
-    @Test
-    void aCopyThatDoesNotFitIsNotLoaded() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatDoesNotFitIsNotLoaded(boolean forAQuery) {
+        var allowance = new MemoryAllowance(3L * LONG);
+        WorkContext work = forAQuery ? WorkContext.ofQuery(bytes -> allowance.take(bytes, "a scan")) : rig.work;
         Contents copy = rig.index(2, 3);
         Contents referrers = rig.index(2, 3);
         copy.insert(NOTES, id -> new Object[] {0L, id, id + "x".repeat(id < 4 ? 1 : LONG)});
@@ -130,10 +135,11 @@ class JoinMemoryTest {
         SourceOperator source = rig.compile(new Source.LookedUp(lines.side(0, 1), List.of(lookup), Expression.TRUE))
                 .narrowedTo(JoinRig.set(2));
 
-        assertThat(JoinRig.sum(rig.scan(rig.rows(source), PositionRange.ALL)).values())
+        assertThat(JoinRig.sum(rig.rows(source).read(List.of(PositionRange.ALL), JoinRig.set(2), work))
+                        .values())
                 .hasSize(4)
                 .containsOnly(5_000L);
-        assertThat(rig.work.bytes()).isZero();
+        assertThat(work.bytes()).isZero();
     }
 
     private void assertStreamed(Source source) {
