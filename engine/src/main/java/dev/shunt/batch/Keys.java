@@ -34,7 +34,7 @@ public final class Keys {
     /** The first {@code width} parts of rows that are in any order, for traces whose order starts with parts of the same kinds. */
     public static Keys of(RowOrder order, int width, WeightedBatch rows) {
         RowOrder own = order.ofKeys(width);
-        Vector[] columns = columnsOf(order, width, rows);
+        Vector[] columns = order.valuesOfParts(width, rows);
         Ranks ranks = RowSorter.rank(new WeightedBatch(columns, null, rows.size()), own);
         var firstRows = new int[ranks.count() + 1];
         for (int row = rows.size() - 1; row >= 0; row--) {
@@ -52,7 +52,7 @@ public final class Keys {
             key += row == starts[key + 1] ? 1 : 0;
             keyOfRow[row] = key;
         }
-        Vector[] columns = columnsOf(order, width, rows);
+        Vector[] columns = order.valuesOfParts(width, rows);
         int count = starts.length - 1;
         return new Keys(
                 order.ofKeys(width),
@@ -67,15 +67,6 @@ public final class Keys {
             picked[column] = columns[column] == null ? null : columns[column].select(rows, count);
         }
         return new WeightedBatch(picked, null, count);
-    }
-
-    private static Vector[] columnsOf(RowOrder order, int width, WeightedBatch rows) {
-        var columns = new Vector[width];
-        for (int part = 0; part < width; part++) {
-            int column = order.parts().get(part).column();
-            columns[part] = column < 0 ? null : rows.size() == 0 ? Totals.ZEROS : rows.columns()[column];
-        }
-        return columns;
     }
 
     public int size() {

@@ -3,6 +3,8 @@ package dev.shunt.batch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Columns;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -112,6 +114,18 @@ public record RowOrder(List<Part> parts) {
         return new RowOrder(List.of(own));
     }
 
+    /** The column of each of the first so many parts, or null where a part has none. */
+    Vector[] valuesOfParts(int width, WeightedBatch rows) {
+        var columns = new Vector[width];
+        for (int part = 0; part < width; part++) {
+            Part each = parts.get(part);
+            if (!(each instanceof Width)) {
+                columns[part] = rows.size() == 0 ? Vectors.nulls(0) : rows.columns()[each.column()];
+            }
+        }
+        return columns;
+    }
+
     /** For rows in this order: each row at which the first {@code width} parts change, from 0 on, and then the number of rows. */
     public int[] keyStarts(int width, WeightedBatch rows) {
         var changes = new boolean[rows.size()];
@@ -133,12 +147,8 @@ public record RowOrder(List<Part> parts) {
 
     /** Compares the first {@code width} parts of two rows, as when a key may go on from one batch into the next. */
     public int compare(int width, WeightedBatch left, int leftRow, WeightedBatch right, int rightRow) {
-        return compare(0, width, left, leftRow, right, rightRow);
-    }
-
-    int compare(int firstPart, int width, WeightedBatch left, int leftRow, WeightedBatch right, int rightRow) {
         int result = 0;
-        for (int part = firstPart; part < width && result == 0; part++) {
+        for (int part = 0; part < width && result == 0; part++) {
             Part each = parts.get(part);
             if (!(each instanceof Width)) {
                 result = ValueOrder.compare(
@@ -155,12 +165,15 @@ public record RowOrder(List<Part> parts) {
 
     /** Those that a position is made of. */
     public BitSet columns() {
+        return columns(parts.size());
+    }
+
+    /** Those of the first so many parts. */
+    public BitSet columns(int width) {
         var columns = new BitSet();
-        for (Part part : parts) {
-            switch (part) {
-                case Key key -> columns.set(key.column());
-                case Exact exact -> columns.set(exact.column());
-                case Width _ -> {}
+        for (int part = 0; part < width; part++) {
+            if (!(parts.get(part) instanceof Width)) {
+                columns.set(parts.get(part).column());
             }
         }
         return columns;

@@ -22,7 +22,7 @@ final class RowSorter {
     private static final int MOST_DEPTH = 100;
 
     private final WeightedBatch rows;
-    private final RowOrder by;
+    private final Vector[] valuesOfPart;
     private final List<RowOrder.Part> parts;
     private final int[] order;
 
@@ -34,8 +34,8 @@ final class RowSorter {
 
     private RowSorter(WeightedBatch rows, RowOrder by) {
         this.rows = rows;
-        this.by = by;
         parts = by.parts();
+        valuesOfPart = by.valuesOfParts(parts.size(), rows);
         order = identity(rows.size());
         repeats = new boolean[rows.size()];
         if (rows.size() > FEW) {
@@ -243,19 +243,30 @@ final class RowSorter {
         return longest <= shared + Long.BYTES;
     }
 
+    private int compare(int firstPart, int first, int second) {
+        for (int part = firstPart; part < valuesOfPart.length; part++) {
+            Vector values = valuesOfPart[part];
+            if (values != null && !ValueOrder.isIdentical(values, first, second)) {
+                int result = ValueOrder.compare(parts.get(part), values, first, values, second);
+                if (result != 0) {
+                    return result;
+                }
+            }
+        }
+        return 0;
+    }
+
     private void sortByComparing(int from, int until, int part) {
         if (until - from > FEW) {
             int[] ties = Arrays.copyOfRange(order, from, until);
-            IntArrays.mergeSort(ties, (first, second) -> by.compare(part, parts.size(), rows, first, rows, second));
+            IntArrays.mergeSort(ties, (first, second) -> compare(part, first, second));
             System.arraycopy(ties, 0, order, from, ties.length);
         }
         for (int next = from + 1; next < until; next++) {
             int row = order[next];
             int place = next;
             int result = 1;
-            for (;
-                    place > from && (result = by.compare(part, parts.size(), rows, order[place - 1], rows, row)) > 0;
-                    place--) {
+            for (; place > from && (result = compare(part, order[place - 1], row)) > 0; place--) {
                 order[place] = order[place - 1];
                 repeats[place] = repeats[place - 1];
             }

@@ -1,7 +1,7 @@
 package dev.shunt.batch;
 
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.Values;
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
@@ -20,8 +20,8 @@ final class ValueOrder {
                         : Boolean.compare(leftIsNull, rightIsNull);
             }
             return key.descending()
-                    ? -compareKeys(left, leftRow, right, rightRow)
-                    : compareKeys(left, leftRow, right, rightRow);
+                    ? -KeyOrder.compare(left, leftRow, right, rightRow)
+                    : KeyOrder.compare(left, leftRow, right, rightRow);
         }
         if (isPlainlySame(left, leftRow, right, rightRow)) {
             return 0;
@@ -30,15 +30,31 @@ final class ValueOrder {
         left.write(leftRow, both);
         int middle = both.size();
         right.write(rightRow, both);
-        return compareHalves(both, middle);
+        return Arrays.compareUnsigned(both.array(), 0, middle, both.array(), middle, both.size());
     }
 
     static boolean equal(RowOrder.Part part, Vector values, int first, int second) {
-        if (values instanceof Vector.Longs
-                || (values instanceof Vector.Coded coded && coded.get(first) instanceof String)) {
-            return isPlainlySame(values, first, values, second);
+        if (isIdentical(values, first, second)) {
+            return true;
         }
-        return compare(part, values, first, values, second) == 0;
+        if (values instanceof Vector.Coded coded && coded.get(first) instanceof String text) {
+            return text.equals(coded.get(second));
+        }
+        return !(values instanceof Vector.Longs) && compare(part, values, first, values, second) == 0;
+    }
+
+    /** Whether two rows have the same long or the same code. If not, they may still be equal. */
+    static boolean isIdentical(Vector values, int first, int second) {
+        if (values instanceof Vector.Coded coded) {
+            return coded.codes()[first] == coded.codes()[second];
+        }
+        Vector.Longs longs = Vectors.longsOf(values);
+        if (longs.isNull(first) || longs.isNull(second)) {
+            return longs.isNull(first) == longs.isNull(second);
+        }
+        return longs.values()[first] == longs.values()[second]
+                && !(values instanceof Vector.Decimals decimals
+                        && decimals.scales()[first] != decimals.scales()[second]);
     }
 
     /** Sets the flag of each row that differs from the one before it. */
@@ -66,27 +82,5 @@ final class ValueOrder {
                     : one.isNull(leftRow) && other.isNull(rightRow);
         }
         return false;
-    }
-
-    private static int compareKeys(Vector left, int leftRow, Vector right, int rightRow) {
-        Vector.Longs one = Vectors.longsOf(left);
-        Vector.Longs other = Vectors.longsOf(right);
-        if (one != null && other != null && one.form() == other.form()) {
-            return Long.compare(one.values()[leftRow], other.values()[rightRow]);
-        }
-        if (one == null
-                && left.get(leftRow) instanceof String text
-                && right.get(rightRow) instanceof String otherText) {
-            return text.equals(otherText) ? 0 : Values.compare(text, otherText);
-        }
-        var both = new ByteWriter(32);
-        left.writeKey(leftRow, both);
-        int middle = both.size();
-        right.writeKey(rightRow, both);
-        return compareHalves(both, middle);
-    }
-
-    private static int compareHalves(ByteWriter both, int middle) {
-        return Arrays.compareUnsigned(both.array(), 0, middle, both.array(), middle, both.size());
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.batch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.SortedColumns;
 import dev.shunt.value.vector.Vector;
@@ -162,6 +163,11 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
             below = values[middle] < value ? middle : below;
         }
         return below + 1;
+    }
+
+    @Override
+    public int compare(int column, int row, Vector other, int otherRow) {
+        return KeyOrder.compare(columns[column], row, other, otherRow);
     }
 
     /** The weights follow the last column, as they do once it is packed. */

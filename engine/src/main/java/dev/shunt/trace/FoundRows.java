@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The stored rows that one step of a cursor has found, run by run, and their sum. A column is decoded only when it is needed. If
@@ -31,7 +32,9 @@ final class FoundRows {
     private final BatchShape shape;
     private final List<Piece> pieces;
     private final int[] rows;
+    /** The columns so far, and then the weights. */
     private final Vector[] decoded;
+
     private final int size;
 
     /** @param pieces a run's are neighbours, and in order. If two runs have the same position, the older comes first */
@@ -39,7 +42,7 @@ final class FoundRows {
         this.shape = shape;
         this.pieces = pieces;
         this.rows = rows;
-        decoded = new Vector[shape.width()];
+        decoded = new Vector[shape.width() + 1];
         int total = 0;
         for (Piece piece : pieces) {
             total += piece.size();
@@ -65,60 +68,76 @@ final class FoundRows {
         return pieces.getFirst().run == pieces.getLast().run;
     }
 
-    /** As they were found. */
+    /** As they were found. If they have to be added up, it has all totals too. */
     WeightedBatch decode(BitSet wanted) {
-        return decode(wanted, shape.width());
+        int width = shape.width();
+        int firstNeeded = areOfOneRun() ? width : width - shape.totals();
+        decodeMissing(column -> column >= firstNeeded || wanted.get(column));
+        var columns = new Vector[width];
+        for (int column = 0; column < width; column++) {
+            columns[column] = column >= firstNeeded || wanted.get(column) ? decoded[column] : null;
+        }
+        return new WeightedBatch(columns, ((Vector.Longs) decoded[width]).values(), size);
     }
 
-    private WeightedBatch decode(BitSet wanted, int alsoFrom) {
-        var columns = new Vector[shape.width()];
-        for (int column = 0; column < columns.length; column++) {
-            columns[column] = column >= alsoFrom || wanted.get(column) ? column(column) : null;
+    /** It goes block by block, so that each comes into the nearest cache once. */
+    private void decodeMissing(IntPredicate needed) {
+        var missing = new int[decoded.length];
+        int count = 0;
+        for (int column = 0; column < decoded.length; column++) {
+            missing[count] = column;
+            count += decoded[column] == null && needed.test(column) ? 1 : 0;
         }
-        var weights = new VectorBuilder(size);
+        if (count == 0) {
+            return;
+        }
+        int[] columns = Arrays.copyOf(missing, count);
+        var builders = new VectorBuilder[count];
+        for (int index = 0; index < count; index++) {
+            builders[index] = shape.newColumn(columns[index], size);
+        }
         for (Piece piece : pieces) {
-            copy(piece, piece.block.width(), weights);
+            copy(piece, columns, builders);
         }
-        return new WeightedBatch(columns, ((Vector.Longs) weights.build()).values(), size);
+        for (int index = 0; index < count; index++) {
+            decoded[columns[index]] = builders[index].build();
+        }
     }
 
-    private Vector column(int column) {
-        if (decoded[column] == null) {
-            VectorBuilder values = shape.newColumn(column, size);
-            for (Piece piece : pieces) {
-                if (column < piece.block.width()) {
-                    copy(piece, column, values);
-                } else {
-                    values.addNulls(piece.size());
-                }
+    private void copy(Piece piece, int[] columns, VectorBuilder[] into) {
+        RunBlock block = piece.block;
+        int first = rows == null ? piece.from : rows[piece.from];
+        if (piece.size() == 1 && block.width() == shape.width()) {
+            block.columns().copyRow(first, columns, into);
+            return;
+        }
+        boolean unbroken = rows == null || rows[piece.until - 1] - first == piece.size() - 1;
+        int from = unbroken ? first : piece.from;
+        for (int index = 0; index < columns.length; index++) {
+            boolean weights = columns[index] == shape.width();
+            if (weights || columns[index] < block.width()) {
+                block.columns()
+                        .copy(
+                                weights ? block.width() : columns[index],
+                                unbroken ? null : rows,
+                                from,
+                                from + piece.size(),
+                                into[index]);
+            } else {
+                into[index].addNulls(piece.size());
             }
-            decoded[column] = values.build();
         }
-        return decoded[column];
-    }
-
-    private void copy(Piece piece, int column, VectorBuilder into) {
-        boolean unbroken =
-                rows != null && piece.size() > 1 && rows[piece.until - 1] - rows[piece.from] == piece.size() - 1;
-        int from = unbroken ? rows[piece.from] : piece.from;
-        piece.block.columns().copy(column, unbroken ? null : rows, from, from + piece.size(), into);
     }
 
     /** By the first so many parts of their positions. */
     Ranks rank(int width) {
         RowOrder order = shape.order();
-        for (int part = 0; part < width; part++) {
-            int column = order.parts().get(part).column();
-            if (column >= 0) {
-                column(column);
-            }
-        }
+        decodeMissing(order.columns(width)::get);
         return order.rank(width, new WeightedBatch(decoded, null, size));
     }
 
-    /** @param ranks by their whole positions */
-    BatchShape.Combined sum(Ranks ranks, BitSet wanted) {
-        WeightedBatch all = decode(wanted, shape.width() - shape.totals());
+    /** Adds up what {@link #decode} gave, by the ranks of the whole positions. */
+    BatchShape.Combined sum(WeightedBatch all, Ranks ranks) {
         BatchShape.Combined sum = shape.combine(all, ranks);
         if (sum.rows().size() < size && shape.combine() instanceof Combine.AddWeights) {
             countRetracted(all.weights(), sum);

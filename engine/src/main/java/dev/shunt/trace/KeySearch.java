@@ -6,70 +6,77 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.SortedColumns;
 import dev.shunt.value.vector.Vector;
 
-/** Finds the rows of keys in a block. Where both sides have longs it compares those, and otherwise it encodes the rows that it tries. */
+/**
+ * Finds the rows of keys in a block. The leading parts that are longs on both sides narrow the rows down, one column after another.
+ * The rest of the key is then compared with the rows that are left.
+ */
 final class KeySearch {
     private final RowOrder order;
     private final Keys keys;
+    private final Vector[] values;
     private final int[] columnOfPart;
 
-    /** Null unless every part is an ascending key of longs. */
-    private final Vector.Longs[] longs;
+    /** Whether every part is an ascending key with NULL last. If not, each row that is tried has to be encoded. */
+    private final boolean plain;
 
     private final boolean unique;
-    private ByteWriter scratch;
+    private final ByteWriter scratch;
     private SortedColumns block;
     private int rows;
-    private boolean hasLongs;
+    private int partsOfLongs;
     private int end;
 
     KeySearch(RowOrder order, Keys keys) {
         this.order = order;
         this.keys = keys;
-        unique = keys.width() == order.parts().size();
-        columnOfPart = new int[keys.width()];
-        var vectors = new Vector.Longs[keys.width()];
-        int count = 0;
-        while (count < vectors.length
-                && order.parts().get(count) instanceof RowOrder.Key key
+        values = keys.columns();
+        unique = values.length == order.parts().size();
+        columnOfPart = new int[values.length];
+        int part = 0;
+        while (part < values.length
+                && order.parts().get(part) instanceof RowOrder.Key key
                 && !key.descending()
-                && keys.columns()[count] instanceof Vector.Longs values) {
-            columnOfPart[count] = key.column();
-            vectors[count++] = values;
+                && !key.nullsFirst()) {
+            columnOfPart[part++] = key.column();
         }
-        longs = count == vectors.length ? vectors : null;
+        plain = part == values.length;
+        scratch = plain ? null : new ByteWriter();
     }
 
     void enter(RunBlock next) {
         block = next.columns();
         rows = next.rows();
         end = 0;
-        hasLongs = longs != null;
-        for (int part = 0; hasLongs && part < longs.length; part++) {
-            hasLongs = block.hasLongs(columnOfPart[part], longs[part].form());
+        partsOfLongs = 0;
+        while (plain
+                && partsOfLongs < values.length
+                && values[partsOfLongs] instanceof Vector.Longs longs
+                && block.hasLongs(columnOfPart[partsOfLongs], longs.form())) {
+            partsOfLongs++;
         }
     }
 
     /** The first row that is not less than a key, which must be above the last one that was looked for in this block. */
     int find(int key) {
-        if (!hasLongs) {
-            return findEncoded(key);
-        }
         int from = end;
         int until = rows;
-        for (int part = 0; part < longs.length && from < until; part++) {
-            if (longs[part].isNull(key)) {
-                return findEncoded(key);
-            }
+        int part = 0;
+        for (; part < partsOfLongs && from < until && !((Vector.Longs) values[part]).isNull(key); part++) {
             int column = columnOfPart[part];
-            long value = longs[part].values()[key];
+            long value = ((Vector.Longs) values[part]).values()[key];
             from = block.ceiling(column, from, until, value);
             if (from == until || block.getLong(column, from) != value) {
                 until = from;
-            } else if (unique && part == longs.length - 1) {
+            } else if (unique && part == values.length - 1) {
                 until = from + 1;
-            } else if (value != Long.MAX_VALUE) {
+            } else if (block.getLong(column, until - 1) != value) {
                 until = block.ceiling(column, from + 1, until, value + 1);
             }
+        }
+        if (part < values.length && from < until) {
+            from = firstAtLeast(0, from, until, key, part);
+            boolean found = from < until && compare(from, key, part) == 0;
+            until = !found ? from : unique ? from + 1 : firstAtLeast(1, from + 1, until, key, part);
         }
         end = until;
         return from;
@@ -80,19 +87,12 @@ final class KeySearch {
         return end;
     }
 
-    private int findEncoded(int key) {
-        scratch = scratch == null ? new ByteWriter() : scratch;
-        int from = firstAtLeast(end, key, 0);
-        end = from == rows || compare(from, key) != 0 ? from : unique ? from + 1 : firstAtLeast(from + 1, key, 1);
-        return from;
-    }
-
     /** Tries the first row before the middle one, as keys often follow each other. */
-    private int firstAtLeast(int from, int key, int comparison) {
+    private int firstAtLeast(int comparison, int from, int until, int key, int firstPart) {
         int low = from;
-        int high = rows;
+        int high = until;
         for (int row = from; low < high; row = (low + high) >>> 1) {
-            if (compare(row, key) >= comparison) {
+            if (compare(row, key, firstPart) >= comparison) {
                 high = row;
             } else {
                 low = row + 1;
@@ -101,7 +101,14 @@ final class KeySearch {
         return low;
     }
 
-    private int compare(int row, int key) {
-        return order.compare(block, row, keys.encoded(), key, scratch);
+    private int compare(int row, int key, int firstPart) {
+        if (!plain) {
+            return order.compare(block, row, keys.encoded(), key, scratch);
+        }
+        int result = 0;
+        for (int part = firstPart; part < values.length && result == 0; part++) {
+            result = block.compare(columnOfPart[part], row, values[part], key);
+        }
+        return result;
     }
 }

@@ -112,8 +112,8 @@ final class LookupCursor implements KeyedCursor {
         int[] keyOfRow = probe.keyOfRow();
         int[] rankOfRow;
         int[] sources;
+        ready = found.decode(columns);
         if (found.areOfOneRun()) {
-            ready = found.decode(columns);
             readyKeys = keyOfRow;
             rankOfRow = Vectors.ascending(found.size());
             sources = rankOfRow;
@@ -123,7 +123,7 @@ final class LookupCursor implements KeyedCursor {
                 byKey[row] = keyOfRow[row] - firstKey;
             }
             Ranks ranks = found.refine(new Ranks(byKey, nextKey - firstKey), keys.width());
-            BatchShape.Combined sum = found.sum(ranks, columns);
+            BatchShape.Combined sum = found.sum(ready, ranks);
             rankOfRow = ranks.ofRow();
             sources = sum.newest();
             ready = sum.rows();

@@ -133,11 +133,12 @@ final class RangeCursor implements BatchCursor {
         }
         buffer.charge(found.bytes(columns));
         work.countRead(found.size());
+        WeightedBatch rows = found.decode(columns);
         if (found.areOfOneRun()) {
-            return found.decode(columns);
+            return rows;
         }
         int width = mergeWidth(trace.shape());
-        return found.sum(found.refine(found.rank(width), width), columns).rows();
+        return found.sum(rows, found.refine(found.rank(width), width)).rows();
     }
 
     /** The leading keys, which are cheap to sort by. */

@@ -16,6 +16,7 @@ import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
@@ -50,9 +51,12 @@ class TraceTest {
         for (int step = 0; step < 40; step++) {
             RandomTrace from = values.get(random.nextInt(5) == 0 ? random.nextInt(values.size()) : values.size() - 1);
             values.add(from.withMoreRows(random, work));
-            List<Run> due = from.trace().dueMerge(work.sizes().mergedRuns());
-            if (!due.isEmpty()) {
-                Run merged = merge(from.trace(), due);
+            List<Run> runs = from.trace().runs();
+            int count = work.sizes().mergedRuns();
+            if (runs.size() >= count + random.nextInt(3)) {
+                int first = random.nextInt(runs.size() - count + 1);
+                List<Run> due = runs.subList(first, first + count);
+                Run merged = BytesRun.of(merge(from.trace(), due));
                 values.replaceAll(value -> value.with(value.trace().replace(due, merged)));
             }
             compare(values.getLast(), random);
@@ -74,6 +78,9 @@ class TraceTest {
         within.keySet().removeIf(row -> row.getFirst() == null || !keys.contains((Long) row.getFirst()));
         assertThat(value.comparable(
                         inOrder(trace, keys.stream().map(TraceTest::key).toList())))
+                .isEqualTo(within);
+        Keys wanted = Keys.of(new Vector[] {Vectors.of(keys.toArray(), keys.size())}, keys.size());
+        assertThat(value.comparable(Batches.rows(trace.lookup(wanted, Batches.allColumns(), work))))
                 .isEqualTo(within);
     }
 

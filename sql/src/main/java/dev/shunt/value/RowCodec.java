@@ -10,6 +10,9 @@ import java.util.Objects;
  * integers, short lengths and usual scales live in the tag. A row is its width and then its values.
  */
 public final class RowCodec {
+    /** See {@link #compareAscii}. */
+    public static final int UNDECIDED = Integer.MIN_VALUE;
+
     private static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;
@@ -133,6 +136,14 @@ public final class RowCodec {
         return tag == TIMESTAMP ? in.readLong() : in.readSignedVarLong();
     }
 
+    /** The value that starts here. Short text, which most such values are, needs no reader. */
+    public static Object read(byte[] bytes, int start) {
+        int length = bytes[start] - TEXT_OF_LENGTH;
+        return length >= 0
+                ? new String(bytes, start + 1, length, StandardCharsets.UTF_8)
+                : read(new ByteReader(bytes, start));
+    }
+
     public static Object read(ByteReader in) {
         int tag = in.readByte();
         if (tag >= SMALL_INTEGER) {
@@ -158,6 +169,22 @@ public final class RowCodec {
             case NUMERIC -> new BigDecimal(new BigInteger(in.readBytes(in.readVarInt())), (int) in.readSignedVarLong());
             default -> DatumCodec.numbered(tag - DATUM).read(new ByteReader(in.readBytes(in.readVarInt())));
         };
+    }
+
+    /**
+     * Compares the value that starts here with a text, without decoding it. Gives {@link #UNDECIDED} unless it is a text of under 128
+     * bytes, and ASCII characters decide.
+     */
+    public static int compareAscii(byte[] bytes, int start, String text) {
+        int first = bytes[start] == TEXT ? start + 2 : start + 1;
+        int length = bytes[start] == TEXT ? bytes[start + 1] : bytes[start] - TEXT_OF_LENGTH;
+        for (int index = 0; index < Math.min(length, text.length()); index++) {
+            int stored = bytes[first + index];
+            if (stored != text.charAt(index)) {
+                return stored < 0 ? UNDECIDED : stored - text.charAt(index);
+            }
+        }
+        return length < 0 ? UNDECIDED : length - text.length();
     }
 
     public static void skip(ByteReader in) {

@@ -82,10 +82,7 @@ public final class ColumnPacker {
                 scratch[row - from] = nulls[row] ? borrowed : vector.values()[row];
             }
             PackedIntegers.write(scratch, 0, until - from, out);
-            for (int row = from; row < until; row++) {
-                scratch[row - from] = nulls[row] ? 1 : 0;
-            }
-            PackedIntegers.write(scratch, 0, until - from, out);
+            packFlags(nulls, from, until, out);
         } else {
             PackedIntegers.write(vector.values(), from, until, out);
         }
@@ -94,6 +91,16 @@ public final class ColumnPacker {
                 scratch[row - from] = scales[row];
             }
             PackedIntegers.write(scratch, 0, until - from, out);
+        }
+    }
+
+    private static void packFlags(boolean[] flags, int from, int until, ByteWriter out) {
+        for (int first = from; first < until; first += Byte.SIZE) {
+            int bits = 0;
+            for (int bit = 0; bit < Byte.SIZE && first + bit < until; bit++) {
+                bits |= (flags[first + bit] ? 1 : 0) << bit;
+            }
+            out.writeByte(bits);
         }
     }
 

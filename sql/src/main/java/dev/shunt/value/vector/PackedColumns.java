@@ -1,6 +1,5 @@
 package dev.shunt.value.vector;
 
-import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
@@ -18,7 +17,7 @@ import java.util.List;
  * a byte for its kind, and then lists of {@link PackedIntegers}:
  *
  * <ul>
- *   <li>a form's number: the longs, a flag for each row if some are NULL, and each row's scale if those differ;
+ *   <li>a form's number: the longs, a bit for each row if some are NULL, and each row's scale if those differ;
  *   <li>{@code PLAIN}: the count and the length of the values, the values in {@link RowCodec}, and where each starts;
  *   <li>{@code DICTIONARY}: a code for each row, and then the distinct values in that way;
  *   <li>{@code COMMON}: codes into {@link CommonValues}, which are stored elsewhere.
@@ -36,6 +35,7 @@ public final class PackedColumns implements SortedColumns {
 
     private final byte[] bytes;
     private final int offset;
+    private final int rows;
     private final Object[][] common;
 
     /** The open column's first list, unless it is plain. */
@@ -44,6 +44,7 @@ public final class PackedColumns implements SortedColumns {
     private int openColumn = -1;
     private int kind;
     private int start;
+    private Values values;
 
     public PackedColumns(byte[] bytes) {
         this(bytes, 0, null);
@@ -55,6 +56,7 @@ public final class PackedColumns implements SortedColumns {
         this.offset = offset;
         this.common = common;
         integers = new PackedIntegers(bytes);
+        rows = intAt(offset);
     }
 
     /** Packs the first {@code rows} values of each vector. */
@@ -67,7 +69,7 @@ public final class PackedColumns implements SortedColumns {
     }
 
     public int rows() {
-        return intAt(offset);
+        return rows;
     }
 
     public int width() {
@@ -94,6 +96,7 @@ public final class PackedColumns implements SortedColumns {
     private void open(int column) {
         if (column != openColumn) {
             openColumn = column;
+            values = null;
             start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
             kind = bytes[start - 1] & 0xFF;
             if (kind != PLAIN) {
@@ -125,13 +128,40 @@ public final class PackedColumns implements SortedColumns {
     }
 
     @Override
+    public int compare(int column, int row, Vector other, int otherRow) {
+        open(column);
+        if (kind == PLAIN || kind == DICTIONARY) {
+            int at = values().startOf(code(null, row));
+            int order = other.get(otherRow) instanceof String text
+                    ? RowCodec.compareAscii(bytes, at, text)
+                    : RowCodec.UNDECIDED;
+            if (order != RowCodec.UNDECIDED) {
+                return order;
+            }
+        }
+        return isCoded() || isNull(row)
+                ? KeyOrder.compare(get(column, row), other, otherRow)
+                : KeyOrder.compare(form(), integers.get(row), other, otherRow);
+    }
+
+    /** For the open column, which has longs. */
+    private boolean isNull(int row) {
+        return (kind & HAS_NULLS) != 0 && (bytes[integers.end(rows) + (row >>> 3)] >> (row & 7) & 1) != 0;
+    }
+
+    private Values values() {
+        values = values == null ? new Values() : values;
+        return values;
+    }
+
+    @Override
     public Object get(int column, int row) {
         open(column);
         if (!isCoded()) {
             return longs(null, row, row + 1).get(0);
         }
         int code = kind == PLAIN ? row : (int) integers.get(row);
-        return kind == COMMON ? common[column][code] : new Values().get(code);
+        return kind == COMMON ? common[column][code] : values().get(code);
     }
 
     @Override
@@ -182,6 +212,21 @@ public final class PackedColumns implements SortedColumns {
         }
     }
 
+    @Override
+    public void copyRow(int row, int[] columns, VectorBuilder[] into) {
+        for (int index = 0; index < columns.length; index++) {
+            int at = offset + intAt(offset + STARTS + Integer.BYTES * columns[index]);
+            int number = bytes[at] & 0xFF;
+            if (number < COMMON) {
+                into[index].add(
+                        LongForm.numbered(number),
+                        new PackedIntegers(bytes).at(at + 1).get(row));
+            } else {
+                copy(columns[index], null, row, row + 1, into[index]);
+            }
+        }
+    }
+
     private LongForm form() {
         return LongForm.numbered(kind % HAS_NULLS);
     }
@@ -204,11 +249,12 @@ public final class PackedColumns implements SortedColumns {
 
     /** Returns where the flags end. */
     private int readNulls(int[] rows, int from, int until, boolean[] into, int first) {
-        PackedIntegers flags = new PackedIntegers(bytes).at(integers.end(rows()));
+        int flags = integers.end(rows());
         for (int index = from; index < until; index++) {
-            into[first + index - from] = flags.get(rows == null ? index : rows[index]) != 0;
+            int row = rows == null ? index : rows[index];
+            into[first + index - from] = (bytes[flags + (row >>> 3)] >> (row & 7) & 1) != 0;
         }
-        return flags.end(rows());
+        return flags + Math.ceilDiv(rows(), Byte.SIZE);
     }
 
     private void copyCommon(Object[] values, int[] rows, int from, int until, VectorBuilder into) {
@@ -271,8 +317,12 @@ public final class PackedColumns implements SortedColumns {
             starts = new PackedIntegers(bytes).at(first + intAt(header + Integer.BYTES));
         }
 
+        int startOf(int code) {
+            return first + (int) starts.get(code);
+        }
+
         Object get(int code) {
-            return RowCodec.read(new ByteReader(bytes, first + (int) starts.get(code)));
+            return RowCodec.read(bytes, startOf(code));
         }
     }
 }

@@ -1,0 +1,42 @@
+package dev.shunt.value.vector;
+
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.Values;
+import java.util.Arrays;
+
+/** Compares values as their bytes in {@link KeyCodec} would compare: ascending, with NULL last. Longs and text are not encoded. */
+public final class KeyOrder {
+    private KeyOrder() {}
+
+    public static int compare(Vector left, int leftRow, Vector right, int rightRow) {
+        Vector.Longs longs = Vectors.longsOf(left);
+        return longs == null || longs.isNull(leftRow)
+                ? compare(left.get(leftRow), right, rightRow)
+                : compare(longs.form(), longs.values()[leftRow], right, rightRow);
+    }
+
+    static int compare(LongForm form, long bits, Vector right, int rightRow) {
+        Vector.Longs longs = Vectors.longsOf(right);
+        if (longs == null || longs.form() != form) {
+            return compare(form.toValue(bits), right, rightRow);
+        }
+        return longs.isNull(rightRow) ? -1 : Long.compare(bits, longs.values()[rightRow]);
+    }
+
+    static int compare(Object left, Vector right, int rightRow) {
+        Object other = right.get(rightRow);
+        if (left instanceof String text && other instanceof String otherText) {
+            return text.equals(otherText) ? 0 : Values.compare(text, otherText);
+        }
+        if (left == null || other == null) {
+            return Boolean.compare(left == null, other == null);
+        }
+        var both = new ByteWriter(32);
+        KeyCodec.write(both, left);
+        int middle = both.size();
+        KeyCodec.write(both, other);
+        return Arrays.compareUnsigned(both.array(), 0, middle, both.array(), middle, both.size());
+    }
+}
