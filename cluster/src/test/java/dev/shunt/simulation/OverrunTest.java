@@ -91,7 +91,7 @@ class OverrunTest {
     /** An epoch may change one entry here, and the patched groups have a partner each. */
     @Test
     void aPatchThatIsExpectedToBeTooMuchIsJudgedInBulkIfItHasABudget() {
-        start(Setup.steady().with(new Limits(100_000, 20, 1, 1, 1, Long.MAX_VALUE)));
+        start(Setup.steady().with(new Limits(100_000, 20, 1, 1, Long.MAX_VALUE)));
         stopTraffic();
 
         MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(60_000)));

@@ -114,7 +114,7 @@ final class RandomRun {
         return drawn.with(new Limits(
                 limits.backlogBytes(),
                 world.between(1, 2),
-                limits.fillRowsPerShard(),
+                
                 limits.fanOutEntries(),
                 world.between(2, 5)));
     }

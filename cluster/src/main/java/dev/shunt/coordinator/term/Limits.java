@@ -5,25 +5,22 @@ package dev.shunt.coordinator.term;
  *
  * @param backlogBytes committed writes that may wait for a checkpoint
  * @param epochRows the most written rows in one epoch
- * @param fillRowsPerShard the most rows that a shard applies as changes for a migration in one epoch
  * @param scanRowsPerGrant the most rows that a shard scans for a migration before it hears from the coordinator again
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  * @param largeLoadRows a load with so many rows lets other writes in between its slices, however cheap it is thought to be
  */
 public record Limits(
         long backlogBytes,
-        long epochRows,
-        long fillRowsPerShard,
-        long scanRowsPerGrant,
+        long epochRows, long scanRowsPerGrant,
         long fanOutEntries,
         long largeLoadRows) {
     /** Scans are not held back. */
-    public Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries, long largeLoadRows) {
-        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE, fanOutEntries, largeLoadRows);
+    public Limits(long backlogBytes, long epochRows, long fanOutEntries, long largeLoadRows) {
+        this(backlogBytes, epochRows, Integer.MAX_VALUE, fanOutEntries, largeLoadRows);
     }
 
-    /** With no limit that any write could reach, and scans as slow as changes. */
-    public Limits(long backlogBytes, long epochRows, long fillRowsPerShard) {
-        this(backlogBytes, epochRows, fillRowsPerShard, fillRowsPerShard, Integer.MAX_VALUE, Long.MAX_VALUE);
+    /** With no limit that any write could reach. */
+    public Limits(long backlogBytes, long epochRows, long scanRowsPerGrant) {
+        this(backlogBytes, epochRows, scanRowsPerGrant, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
 }
