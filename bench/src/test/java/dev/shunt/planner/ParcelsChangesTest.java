@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.program.Backfill;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,9 @@ class ParcelsChangesTest {
             assertThat(BrambleChangesTest.exceeds(plan, FOLDER.resolve("changes/" + change.name() + "/change.json")))
                     .as(change.name())
                     .isFalse();
+            assertThat(Backfill.liveStoresHeld(live.dataflow(), plan.transition()))
+                    .as(change.name())
+                    .isEmpty();
             built.put(change.name().substring(0, 2), newIndexes(live, plan));
         }
 

@@ -20,7 +20,7 @@ class HalfSentWriteTest {
         var world = new World(1);
         Setup steady = Setup.steady();
         Limits usual = steady.limits();
-        var tiny = new Limits(usual.backlogBytes(), 2,  usual.fanOutEntries(), 3);
+        var tiny = new Limits(usual.backlogBytes(), 2, usual.fanOutEntries(), 3);
         var cluster = new SimulatedCluster(world, steady.with(tiny), true);
         world.await("the graph", Calm.PATIENCE, cluster.operator.setUp(Definition.PLAIN, cluster.rows));
         cluster.traffic.stop();

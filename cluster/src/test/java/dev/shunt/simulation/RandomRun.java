@@ -111,12 +111,8 @@ final class RandomRun {
 
     private static Setup withTinyLoads(World world, Setup drawn) {
         Limits limits = drawn.limits();
-        return drawn.with(new Limits(
-                limits.backlogBytes(),
-                world.between(1, 2),
-                
-                limits.fanOutEntries(),
-                world.between(2, 5)));
+        return drawn.with(
+                new Limits(limits.backlogBytes(), world.between(1, 2), limits.fanOutEntries(), world.between(2, 5)));
     }
 
     /** Nodes also get slow, and the storm lasts long enough for some to get their work back. */

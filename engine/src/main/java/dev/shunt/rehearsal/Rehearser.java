@@ -4,6 +4,7 @@ import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.BackgroundGuard;
+import dev.shunt.engine.program.Backfill;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import java.time.Duration;
@@ -65,7 +66,8 @@ public final class Rehearser {
     public RehearsalOutcome rehearse(Duration limit) {
         return within(
                 limit,
-                () -> run(ValueMix.AWKWARD, 0)
+                () -> findHeldLiveStore()
+                        .or(() -> run(ValueMix.AWKWARD, 0))
                         .or(this::runWithEasyHashes)
                         .or(() -> IntStream.range(1, MOST_DRAWS)
                                 .takeWhile(_ -> !hasComparedMost())
@@ -73,6 +75,16 @@ public final class Rehearser {
                                 .flatMap(Optional::stream)
                                 .findFirst())
                         .or(this::runWithCrowds));
+    }
+
+    /** No comparison after the swap could show this. */
+    private Optional<RehearsalOutcome.Failed> findHeldLiveStore() {
+        return Backfill.liveStoresHeld(live.dataflow(), plan.transition()).stream()
+                .findFirst()
+                .map(store -> new RehearsalOutcome.Failed(
+                        plan.work().keySet().stream().sorted().findFirst().orElseThrow(),
+                        "the live store %d would take no writes until the swap".formatted(store.number()),
+                        ""));
     }
 
     /** Only for the views that have stayed empty, as so many rows take time. */

@@ -294,6 +294,31 @@ class BackfillTest {
     }
 
     @Test
+    void aLiveReaderOfAJoinStaysFreshThoughThatListsANewAccumulator() {
+        var counts = new StoreInput(
+                flow(stored(FACTS), List.of(column(1), Expression.ONE)), List.of(2003), OptionalInt.empty());
+        var values = new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(3003), OptionalInt.of(10));
+        var join = new Source.Joined(
+                JoinKind.LEFT,
+                1,
+                new Source.Side(SUMS.id(), Expression.TRUE, columns(0, 1, 2)),
+                new Source.Side(OTHERS.id(), Expression.TRUE, columns(0)),
+                Expression.TRUE);
+        Store reader = new Store.Index(
+                new StoreId(4),
+                1,
+                1,
+                List.of(new StoreInput(flow(join, columns(0, 1, 1)), List.of(), OptionalInt.empty())),
+                Optional.empty());
+        Store extended =
+                new Store.Groups(SUMS.id(), 1, 1, SUMS.accumulators(), List.of(counts, values), Optional.empty());
+
+        rig.write(dataflow(FACTS, OTHERS, extended, reader), List.of(row(FACTS, 1, 7, 5)));
+
+        assertThat(rows(rig, reader)).containsExactly(List.of(7L, 1L, 1L));
+    }
+
+    @Test
     void aRowTakenBackBeforeItIsGivenNeverReachesAReader() {
         Flow all = flow(stored(FACTS), columns(1, 0, 2));
         Flow some =

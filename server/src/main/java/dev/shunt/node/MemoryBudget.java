@@ -13,8 +13,6 @@ record MemoryBudget(long heapBytes) {
     /** What an epoch holds for each written row, by the time it has passed through a deep graph. */
     private static final long HEAP_PER_WRITTEN_ROW = 4 << 10;
 
-    
-
     /** Only loads come near this. Writes that pass through the coordinator are held to a number of bytes first. */
     private static final long EPOCH_ROWS_PER_NODE = 150_000;
 
@@ -66,7 +64,6 @@ record MemoryBudget(long heapBytes) {
                 Math.min(
                         Math.max(500_000, EPOCH_ROWS_PER_NODE * shape.staying().size()),
                         clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
-                
                 Math.min(
                         heapBytes / HEAP_PER_CHANGED_ENTRY,
                         FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()),

@@ -9,11 +9,7 @@ package dev.shunt.coordinator.term;
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  * @param largeLoadRows a load with so many rows lets other writes in between its slices, however cheap it is thought to be
  */
-public record Limits(
-        long backlogBytes,
-        long epochRows, long scanRowsPerGrant,
-        long fanOutEntries,
-        long largeLoadRows) {
+public record Limits(long backlogBytes, long epochRows, long scanRowsPerGrant, long fanOutEntries, long largeLoadRows) {
     /** Scans are not held back. */
     public Limits(long backlogBytes, long epochRows, long fanOutEntries, long largeLoadRows) {
         this(backlogBytes, epochRows, Integer.MAX_VALUE, fanOutEntries, largeLoadRows);

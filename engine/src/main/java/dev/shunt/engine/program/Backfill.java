@@ -1,5 +1,6 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
@@ -40,6 +41,11 @@ public record Backfill(
                     return new Backfill(debt.id(), target, debt.held(), passes, debt.awaited());
                 }))
                 .toList();
+    }
+
+    /** The stores whose live contents a transition would make stand still. A right plan has none. */
+    public static List<StoreId> liveStoresHeld(Dataflow live, Dataflow transition) {
+        return new BackfillOrder(transition.stores()).heldAmong(live.stores());
     }
 
     public StoreId store() {

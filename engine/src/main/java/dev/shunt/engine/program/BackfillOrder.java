@@ -49,6 +49,19 @@ final class BackfillOrder {
         return Optional.ofNullable(debts.get(store));
     }
 
+    /** Those of these stores that a held input feeds, in a part that they have already. */
+    List<StoreId> heldAmong(List<Store> live) {
+        return live.stream()
+                .filter(store -> debts.containsKey(store.id())
+                        && debts.get(store.id()).held.stream()
+                                .anyMatch(input -> !(store instanceof Store.Groups groups)
+                                        || groups.accumulators().stream()
+                                                .anyMatch(each ->
+                                                        input.accumulators().contains(each.id()))))
+                .map(Store::id)
+                .toList();
+    }
+
     List<BackfillId> ids() {
         return debts.values().stream().map(Debt::id).toList();
     }
@@ -57,6 +70,9 @@ final class BackfillOrder {
         var awaited = new HashSet<BackfillId>();
         var held = new HashSet<StoreInput>();
         for (StoreInput input : store.inputs()) {
+            if (input.flow().source().stores().noneMatch(debts::containsKey)) {
+                continue;
+            }
             forEachStoreRead(input.flow(), (read, accumulators) -> {
                 if (isOwed(read, accumulators)) {
                     awaited.add(debts.get(read).id);
@@ -99,17 +115,34 @@ final class BackfillOrder {
             case Source.Stored(StoreId store) -> action.accept(store, accumulatorsRead(store, flow.expressions()));
             case Source.FedValues(StoreId store, int accumulator) -> action.accept(store, List.of(accumulator));
             case Source.LookedUp lookedUp -> {
-                forEachSide(lookedUp.sides(), action);
+                var above = new ArrayList<>(flow.expressions());
+                above.add(lookedUp.filter());
+                lookedUp.lookups().forEach(lookup -> above.addAll(lookup.key()));
+                forEachSide(lookedUp.sides(), above, action);
                 lookedUp.lookups()
                         .forEach(lookup -> lookup.referrers().ifPresent(store -> action.accept(store, List.of())));
             }
-            case Source.Joined joined -> forEachSide(List.of(joined.left(), joined.right()), action);
+            case Source.Joined joined -> {
+                var above = new ArrayList<>(flow.expressions());
+                above.add(joined.condition());
+                forEachSide(List.of(joined.left(), joined.right()), above, action);
+            }
         }
     }
 
-    private void forEachSide(List<Source.Side> sides, BiConsumer<StoreId, List<Integer>> action) {
+    /** Inputs share a join, so its sides may have columns that this one does not read, such as a new accumulator's. */
+    private void forEachSide(
+            List<Source.Side> sides, List<Expression> above, BiConsumer<StoreId, List<Integer>> action) {
+        var read = new BitSet();
+        above.forEach(expression -> read.or(Expressions.columns(expression)));
+        int position = 0;
         for (Source.Side side : sides) {
-            var expressions = new ArrayList<>(side.columns());
+            var expressions = new ArrayList<Expression>();
+            for (Expression column : side.columns()) {
+                if (read.get(position++)) {
+                    expressions.add(column);
+                }
+            }
             expressions.add(side.filter());
             action.accept(side.store(), accumulatorsRead(side.store(), expressions));
         }

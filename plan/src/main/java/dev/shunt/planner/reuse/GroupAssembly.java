@@ -3,8 +3,6 @@ package dev.shunt.planner.reuse;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Expression;
-import dev.shunt.expression.Function;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
@@ -179,10 +177,8 @@ final class GroupAssembly {
         place(i, new Accumulator(reuse.nextNumber(), column.cell().kind()));
         Optional<List<Edge>> rolledUp =
                 mayRollUp ? wanted.rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
-        List<Edge> during = rolledUp.orElse(edges.get(i)).stream()
-                .map(edge ->
-                        reuse.startsWithRows(store) && startsAtNothing(edge, column.cell()) ? edge : reuse.filled(edge))
-                .toList();
+        List<Edge> during =
+                rolledUp.orElse(edges.get(i)).stream().map(reuse::filled).toList();
         reuse.add(
                 new BuildStep(
                         new Part(store, placed[i].id()),
@@ -190,20 +186,6 @@ final class GroupAssembly {
                         column.view(),
                         during),
                 edges.get(i));
-    }
-
-    /**
-     * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a
-     * scan for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
-     */
-    private boolean startsAtNothing(Edge edge, Cell cell) {
-        Expression value = edge.columns().getLast();
-        while (value instanceof Expression.Call call
-                && (call.function() == Function.ROUND || call.function() == Function.EXACT_NUMERIC)) {
-            value = call.argument(0);
-        }
-        return cell.isTotal()
-                && reuse.accumulatorRead(edge, value).filter(reuse::startsEmpty).isPresent();
     }
 
     private void place(int i, Accumulator accumulator) {
