@@ -181,6 +181,14 @@ class OverrunTest {
         start(Setup.steady());
         stopTraffic();
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        // Only the next write is fatal, so none of the earlier ones may be replayed.
+        world.runUntil(
+                "a checkpoint of all writes",
+                Calm.PATIENCE,
+                () -> cluster.state()
+                        .checkpoint()
+                        .point()
+                        .covers(cluster.log.witness().committed()));
         int fatal = storeOf("by_customer");
         var dying = new HashSet<NodeId>();
         world.watch(new Observer() {

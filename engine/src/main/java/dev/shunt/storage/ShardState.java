@@ -4,7 +4,6 @@ import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A shard as its leader works on it: the last checkpoint on disk, under the changes since in memory. Reads see all
@@ -15,59 +14,19 @@ public interface ShardState extends StateReader, AutoCloseable {
      * Replaces a space's traces, and holds the space even if there are none. Their runs are on the heap, or come from this shard's
      * spaces, open snapshots or {@link #runs}. So a fork is {@code put(fork, traces(origin))}.
      */
-    default void put(Space space, Map<String, Trace> traces) {
-        throw new UnsupportedOperationException();
-    }
+    void put(Space space, Map<String, Trace> traces);
 
     /** Replaces a space's note, which every checkpoint saves whole. */
-    default void note(Space space, byte[] note) {
-        throw new UnsupportedOperationException();
-    }
+    void note(Space space, byte[] note);
 
-    default void drop(Space space) {
-        throw new UnsupportedOperationException();
-    }
+    void drop(Space space);
 
     /** A new one, which the caller closes. */
-    default RunStore runs() {
-        throw new UnsupportedOperationException();
-    }
+    RunStore runs();
 
     /** Likewise, for runs that no checkpoint is expected to hold. They are not sent to the followers ahead of one. */
     default RunStore temporaryRuns() {
         return runs();
-    }
-
-    /** The spaces that were created or forked, and not dropped. */
-    default Set<Integer> spaces() {
-        throw new UnsupportedOperationException();
-    }
-
-    default void create(int space) {
-        throw new UnsupportedOperationException();
-    }
-
-    /** Creates a space with the contents of {@code origin}, without copying them. Both can then be written. */
-    default void fork(int space, int origin) {
-        throw new UnsupportedOperationException();
-    }
-
-    default void drop(int space) {
-        throw new UnsupportedOperationException();
-    }
-
-    /** Takes over both arrays. The value may be empty. */
-    default void put(int space, byte[] key, byte[] value) {
-        throw new UnsupportedOperationException();
-    }
-
-    default void delete(int space, byte[] key) {
-        throw new UnsupportedOperationException();
-    }
-
-    /** How many entries of this space were read and written since the state was opened. */
-    default Usage usage(int space) {
-        throw new UnsupportedOperationException();
     }
 
     /** Ends an epoch, puts in the runs that checkpoints and merges have written, and returns the state as it now stands. */
@@ -75,6 +34,4 @@ public interface ShardState extends StateReader, AutoCloseable {
 
     @Override
     void close();
-
-    record Usage(long read, long written) {}
 }

@@ -66,7 +66,8 @@ record RandomExpressions(Random random) {
     }
 
     Expression comparison(List<Type> input) {
-        Type type = input.isEmpty() ? Type.BIGINT : pick(input);
+        List<Type> comparable = input.stream().filter(TYPES::contains).toList();
+        Type type = comparable.isEmpty() ? Type.BIGINT : pick(comparable);
         Function function = pick(List.of(Function.LESS_OR_EQUAL, Function.NOT_EQUAL, Function.GREATER));
         return Calls.of(function, scalar(type, input), scalar(type, input));
     }

@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Optional;
 
 /** Turns an expression into a tree of closures, each specialised to its types and constants. */
-record ClosureCompiler(boolean lenient, SharedCalls shared) {
-    static final ClosureCompiler STRICT = new ClosureCompiler(false, new SharedCalls(List.of()));
-    static final ClosureCompiler LENIENT = new ClosureCompiler(true, STRICT.shared);
+record ClosureCompiler(boolean lenient) {
+    static final ClosureCompiler STRICT = new ClosureCompiler(false);
+    static final ClosureCompiler LENIENT = new ClosureCompiler(true);
 
     private static final Object[] NO_ROW = {};
 
@@ -30,7 +30,7 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
                 _ -> {
                     throw new IllegalStateException("$" + (parameter.index() + 1) + " has not been bound");
                 };
-            case Call call -> shared.share(call, () -> compile(call));
+            case Call call -> compile(call);
         };
     }
 

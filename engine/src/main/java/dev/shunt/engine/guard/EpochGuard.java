@@ -72,25 +72,6 @@ public final class EpochGuard implements AutoCloseable {
         return new ShardGuard(this, sheets.computeIfAbsent(shard, _ -> new TimeSheet(node.epochTime())));
     }
 
-    // These count nothing, and go with the row operators that call them.
-    public static final int ROWS_BETWEEN_COUNTS = 1024;
-
-    public static void countRows(long rows) {}
-
-    public static void foreseeRows(long rows) {}
-
-    public static void countEntries(long entries, long keyBytes) {}
-
-    public static void keep(long bytes) {}
-
-    public static void hold(long bytes) {}
-
-    public static void giveBack(long bytes) {}
-
-    public static void indivisibly(String what, Runnable work) {
-        work.run();
-    }
-
     /** Gives its memory back, and makes any shard that still runs stop at its next count, even inside a function. */
     @Override
     public void close() {

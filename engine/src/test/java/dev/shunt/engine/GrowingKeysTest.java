@@ -14,65 +14,23 @@ import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.stored;
 import static dev.shunt.engine.Flows.sums;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.row.Keys;
-import dev.shunt.storage.StateReader;
 import dev.shunt.testing.EngineRig;
-import dev.shunt.value.KeyCodec;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Keys of an index whose rows share one entry, outgrow it, and go again. */
-class KeyHeadTest {
+/** Keys of an index that gain many rows, and lose them again. */
+class GrowingKeysTest {
     private static final Store.Index BY_GROUP = byGroup(3, FACTS);
 
     private final EngineRig rig = EngineRig.inMemory(1, 1, 1);
     private final Random random = new Random(1);
-
-    private int entries() {
-        int count = 0;
-        try (StateReader.Entries entries = rig.states().getFirst().scan(3, Keys.EMPTY, Keys.EMPTY)) {
-            while (entries.next()) {
-                count++;
-            }
-        }
-        return count;
-    }
-
-    @Test
-    void anUpdateIsOneWriteInPlace() {
-        Dataflow dataflow = dataflow(FACTS, BY_GROUP);
-        rig.fill(dataflow, 1);
-        rig.write(dataflow, each(0, 10, id -> row(FACTS, id, 7, id)));
-
-        rig.write(dataflow, List.of(row(FACTS, 5, 7, -1)));
-
-        assertThat(rig.written(BY_GROUP.id())).isEqualTo(2);
-        assertThat(entries()).isEqualTo(1);
-    }
-
-    @Test
-    void rowsThatWereSpreadLeaveNothingBehind() {
-        Dataflow dataflow = dataflow(FACTS, BY_GROUP);
-        rig.fill(dataflow, 1);
-        rig.write(dataflow, each(0, 10, id -> row(FACTS, id, 7, id)));
-        rig.write(dataflow, each(10, 200, id -> row(FACTS, id, 7, id)));
-        assertThat(entries()).as("the rows and their head").isEqualTo(201);
-
-        rig.write(dataflow, each(1, 200, id -> EngineRig.delete(FACTS, id)));
-        assertMatchesOracle(rig, dataflow);
-        rig.write(dataflow, List.of(EngineRig.delete(FACTS, 0L)));
-
-        assertThat(entries()).isZero();
-    }
 
     @ParameterizedTest
     @EnumSource(JoinKind.class)
@@ -107,14 +65,5 @@ class KeyHeadTest {
         return random.nextInt(10) < deletesInTen
                 ? EngineRig.delete(table, id)
                 : row(table, id, Integer.numberOfTrailingZeros(random.nextInt() | 32), random.nextLong(1000));
-    }
-
-    @Test
-    void aBoundMayEndWithinAColumn() {
-        byte[] key = KeyCodec.encode(List.of(7L, "text"));
-
-        assertThat(Keys.lengthIfWhole(key, 2)).isEqualTo(key.length);
-        assertThat(Keys.lengthIfWhole(key, 3)).isEqualTo(-1);
-        assertThat(Keys.lengthIfWhole(Keys.beyond(key), 2)).isEqualTo(-1);
     }
 }
