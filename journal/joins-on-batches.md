@@ -10,7 +10,7 @@ The rejected options were reasoned about, and not built, unless a figure is give
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| A join's changes | Each side is retracted, inserted and untouched rows. Changes meet untouched rows, and changes of their own sign | DBSP's `ΔA ⋈ B + A' ⋈ ΔB`. It makes pairs that never existed: 20,000 rows that leave one side while 20,000 enter the other give 800 million rows that cancel. It also probes a table for keys whose rows are among the changes |
+| A join's changes | Each side is retracted, inserted and untouched rows. Changes meet untouched rows, and changes of their own sign | DBSP's `ΔA ⋈ B + A' ⋈ ΔB`. It makes pairs that never existed: 20,000 rows that leave one side while 20,000 enter the other can give 800 million rows that cancel. It also probes a table for keys whose rows are among the changes |
 | Whether a row has a partner | Read 2 of its key's rows, then 16, then 128, until it has one | A count for each key. That is more state to write, and says nothing once there is a condition |
 | Changes that exceed memory | Scan the join before and after | Cutting them by key. A copy's changes have another key than the facts, so it would serve only one operator |
 | A fact that several changes touch | Sort the prefixes that lead to it, and derive it once as an update | Deriving it for its first cause only. That needs no memory, but reads the fact once for each cause |

@@ -113,7 +113,7 @@ class RandomJoinsTest {
     }
 
     private void check(Source source, Runnable writes, Supplier<List<Weighted>> definition) {
-        BitSet wanted = BitSet.valueOf(new long[] {oneIn(3) ? -1 : random.nextLong() & random.nextLong()});
+        BitSet wanted = BitSet.valueOf(new long[] {oneIn(3) ? -1 : random.nextLong() & ~random.nextLong(1L << 32)});
         SourceOperator operator = rig.compile(source).narrowedTo(wanted);
         var changes = new ArrayList<Weighted>();
         for (int epoch = 0; epoch < EPOCHS; epoch++) {
