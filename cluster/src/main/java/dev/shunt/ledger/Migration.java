@@ -99,7 +99,7 @@ public record Migration(
                 edits,
                 undoes,
                 forecast.estimate(),
-                new Pacing(forecast.pacing().surcharges(), pacing.allowedRowsPerSecond()),
+                pacing,
                 Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
                 windowMillis,
                 startedAtMillis,

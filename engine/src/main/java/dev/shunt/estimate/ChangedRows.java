@@ -5,7 +5,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
- * How many rows change, kept apart by what set the change off: a fill, or the writes to a live store.
+ * How many rows change, kept apart by what set the change off: the store that a fill scans, or the writes to a live one.
  *
  * <p>Where two paths from one cause meet again, as when an order's totals are joined back to its parcels, they change the
  * same rows. Adding them up would double the count at every such join.

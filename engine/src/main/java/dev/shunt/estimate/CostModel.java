@@ -2,7 +2,6 @@ package dev.shunt.estimate;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
-import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyScan;
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -30,6 +28,9 @@ public final class CostModel {
 
     /** An epoch may take this long however few rows it has. Fewer and longer epochs save that. */
     private static final double SECONDS_OF_AN_EMPTY_EPOCH = 0.1;
+
+    /** Long epochs show that writes nearly fill the cores. If they take a second, a burst leaves backfills about a sixth. */
+    private static final double SLOWING_PER_EPOCH_SECOND = 5.5;
 
     /** Even a cluster that is always busy is taken to have some room, so that it can still be changed. */
     private static final double MOST_LOAD_THAT_STAYS = 0.75;
@@ -48,7 +49,7 @@ public final class CostModel {
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
     /** The whole migration's, as expected; {@code leastShare} is that of its bound. */
-    private record Timing(double seconds, double workSeconds, double share, double leastShare) {}
+    private record Timing(double seconds, double share, double leastShare) {}
 
     private final Plan plan;
     private final Observations observed;
@@ -115,6 +116,10 @@ public final class CostModel {
                 .toList();
     }
 
+    WorkCount count() {
+        return count;
+    }
+
     Observations observed() {
         return observed;
     }
@@ -124,23 +129,9 @@ public final class CostModel {
         return (seconds - epochSeconds) * speed.doubt() + epochSeconds * Speed.LEAST_DOUBT + FAILOVER_SECONDS;
     }
 
-    /** Whether forks take most of the work, and change most of their rows. A second copy may then write far fewer. */
-    public boolean patchesMostRows() {
-        List<WorkCount.StoreWork> forks = plan.transition().stores().stream()
-                .filter(store -> store instanceof Store.Derived derived
-                        && derived.forkOf().isPresent())
-                .flatMap(store -> Stream.ofNullable(count.stores().get(store.id())))
-                .toList();
-        double patched =
-                forks.stream().mapToDouble(work -> work.rowsWrittenIn(0)).sum();
-        return 3 * patched
-                        > 2 * forks.stream().mapToDouble(work -> work.entries).sum()
-                && 2 * patched > count.total(work -> work.rowsWrittenIn(0));
-    }
-
-    /** Whether one row of a patch may move so many others, which one epoch would have to do. */
-    public boolean patchMayMove(long rows) {
-        return count.widestPatchedRow() >= rows;
+    /** About what a plan without patches would gain. Where every row differs, a patch computes the old rows as well as the new. */
+    public double secondsLostToPatches() {
+        return secondsFor(count.stepsLostToPatches());
     }
 
     public Forecast forecast() {
@@ -162,35 +153,36 @@ public final class CostModel {
         double waitSeconds = epochSeconds + laterStages * STAGE_SECONDS + speed.warmUpSeconds(workSeconds);
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         // Fills give way to writes, so near saturation a few more writes slow them many times over.
-        double leastShare = Math.min(share, Pacing.shareInABurst(writeEpochWith(upkeep - freed)));
+        double leastShare = Math.min(
+                share,
+                1
+                        / (1
+                                + SLOWING_PER_EPOCH_SECOND
+                                        * Math.max(0, writeEpochWith(upkeep - freed) - SECONDS_OF_AN_EMPTY_EPOCH)));
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
         double leastUpkeep = count.total(work -> work.leastUpkeepSteps) / shards / bestStepsPerSecond();
 
-        var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(slowSeconds, epochSeconds, speed),
-                (long) count.fills().values().stream()
-                        .mapToDouble(ExpectedContents.Supply::entriesRead)
-                        .sum(),
+                (long) sum(count.fills().values(), fill -> fill.supply().entriesRead()),
                 (long) rowsWritten,
                 footprint.diskBound(slowSeconds, speed.diskDoubt()),
-                (long) footprint.memoryBound(seconds, workSeconds),
-                upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
+                (long) footprint.memoryBound(seconds),
+                upkeep(upkeep, cpuShare + freed, hottestRow()),
                 new Estimate.Basis(share < spare ? 0 : stepsToLearnFrom(stepsPerShard), share, waitSeconds, (long)
                         footprint.diskBytes(seconds)),
-                tables(new Timing(seconds, workSeconds, share, leastShare)));
-        Pacing pacing = pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty());
+                tables(new Timing(seconds, share, leastShare)));
+        Pacing pacing = pacing(share < spare ? Optional.of(workSeconds / share) : Optional.empty());
         return new Forecast(
                 estimate,
                 pacing,
                 upkeep - freed,
                 leastUpkeep,
                 leastLoadAfter(leastUpkeep),
-                (long) footprint.peakBytes(),
-                (long) footprint.spillBytes(),
+                (long) footprint.peakBytes(seconds),
                 wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
     }
 
@@ -214,7 +206,7 @@ public final class CostModel {
                 observed,
                 speed,
                 1);
-        double rowsPerShard = sum(new FanOut(back).scans(), FanOut.Scan::charge) / shards;
+        double rowsPerShard = back.charge() / shards;
         double heldBack = pacing.allowedRowsPerSecond()
                 .map(allowed -> rowsPerShard / allowed)
                 .orElse(0.0);
@@ -251,13 +243,13 @@ public final class CostModel {
     /** The part of the cluster that a rebuild frees by stopping stores, and may use on top of its own share. */
     private double freedShare() {
         double rows = plan.rebuild().isEmpty() ? 0 : observed.traffic().rowsPerSecondOutside(plan.transition());
-        return Math.min(secondsFor(Steps.of(rows, rows)), observed.traffic().load());
+        return Math.min(secondsFor(Steps.ofChanges(rows)), observed.traffic().load());
     }
 
     /** For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. */
     private double bestStepsPerSecond() {
         double written = observed.traffic().allRowsPerSecond();
-        double shown = Steps.of(written, written)
+        double shown = Steps.ofChanges(written)
                 / shards
                 / Math.max(LEAST_SHARE, observed.traffic().load());
         return 2 * Math.max(shown, Math.max(speed.stepsPerSecond(), Speed.FIRST_GUESS.stepsPerSecond()));
@@ -269,12 +261,16 @@ public final class CostModel {
 
     /** The steps that the other shards could have taken while the fullest writes its rows. */
     private static double waitForHotShard(WorkCount.StoreWork work) {
-        return (work.skew - 1) * (work.rowsWritten * Steps.WRITE + work.rowsPacked * Steps.pack(0));
+        return (work.skew - 1) * work.rowsWritten * Steps.ofBackfill(0, 1);
     }
 
     /** The same while one shard goes through the rows of a join's hottest key. */
-    private double waitForHotScan(ExpectedContents.Supply supply) {
-        return Math.max(0, supply.partners() * shards - supply.rows().size()) * Steps.PAIR;
+    private double waitForHotScan(WorkCount.Fill fill) {
+        return Math.max(
+                        0,
+                        fill.supply().partnersOnOneShard() * shards
+                                - fill.supply().rows().size())
+                * Steps.PAIR;
     }
 
     private Estimate.Upkeep upkeep(double share, double allowed, Optional<Estimate.HotRow> hotRow) {
@@ -291,35 +287,31 @@ public final class CostModel {
     private List<Estimate.Table> tables(Timing timing) {
         var tables = new ArrayList<Estimate.Table>();
         plan.work().forEach((view, work) -> {
-            List<ExpectedContents.Supply> scans = present(work.fills(), count.fills());
+            List<WorkCount.Fill> scans = present(work.fills(), count.fills());
             List<WorkCount.StoreWork> stores = present(work.stores(), count.stores());
-            double workSeconds = secondsFor(sum(scans, scan -> scan.steps() + waitForHotScan(scan))
+            double workSeconds = secondsFor(sum(scans, scan -> scan.supply().steps() + waitForHotScan(scan))
                     + sum(stores, store -> store.steps + waitForHotShard(store)));
             tables.add(new Estimate.Table(
                     view,
-                    (long) sum(scans, ExpectedContents.Supply::entriesRead),
+                    (long) sum(scans, scan -> scan.supply().entriesRead()),
                     (long) sum(stores, store -> store.rowsWrittenIn(timing.seconds)),
                     workSeconds / timing.share,
                     speed.doubt() * workSeconds / timing.leastShare,
                     (long) (speed.diskDoubt() * sum(stores, store -> footprint.diskBytes(store, timing.seconds))),
-                    (long) sum(stores, store -> footprint.memoryBound(store, timing.seconds, timing.workSeconds)),
+                    (long) sum(stores, store -> footprint.memoryBound(store, timing.seconds)),
                     secondsFor(sum(stores, store -> store.upkeepSteps))));
         });
         return tables;
     }
 
     /** {@code spreadOver} is present if the fills must not end sooner than in so many seconds. */
-    private Pacing pacing(FanOut fanOut, Optional<Double> spreadOver) {
-        double rowsPerShard = sum(fanOut.scans(), FanOut.Scan::charge) / shards;
-        var surcharges = new TreeMap<Integer, Integer>();
-        fanOut.scans().stream()
-                .filter(scan -> scan.surcharge() > 1)
-                .forEach(scan -> surcharges.put(scan.fill(), scan.surcharge()));
-        return new Pacing(surcharges, spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
+    private Pacing pacing(Optional<Double> spreadOver) {
+        double rowsPerShard = count.charge() / shards;
+        return new Pacing(spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
     }
 
-    private Optional<Estimate.HotRow> hottestRow(Collection<FanOut.Scan> scans) {
-        return scans.stream()
+    private Optional<Estimate.HotRow> hottestRow() {
+        return count.fills().values().stream()
                 .max(Comparator.comparingDouble(scan -> scan.stepsOfHottestRow(shards)))
                 .map(scan -> new Estimate.HotRow(
                         viewOf(scan.target()),

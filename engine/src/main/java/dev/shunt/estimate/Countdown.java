@@ -49,7 +49,8 @@ public final class Countdown {
     private double partDone() {
         return isHeldBack
                 ? rowsScanned / (1.0 + estimate.rowsRead())
-                : Steps.of(rowsScanned, rowsWritten) / (1 + Steps.of(estimate.rowsRead(), estimate.rowsWritten()));
+                : Steps.ofBackfill(rowsScanned, rowsWritten)
+                        / (1 + Steps.ofBackfill(estimate.rowsRead(), estimate.rowsWritten()));
     }
 
     private long sum(Map<Integer, Long> rows) {

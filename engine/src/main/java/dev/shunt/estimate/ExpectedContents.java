@@ -1,6 +1,8 @@
 package dev.shunt.estimate;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Flow;
@@ -14,6 +16,7 @@ import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.LookupSample;
+import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.expression.Expression;
@@ -21,8 +24,10 @@ import dev.shunt.expression.Home;
 import dev.shunt.expression.builtin.SqlArrays;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +35,10 @@ import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
 final class ExpectedContents {
-    /** A row of a store in a checkpoint file, beyond its values. */
-    private static final int ENTRY_BYTES = 12;
+    private static final double BYTES_OF_A_TOTAL = 1.5;
+
+    /** A sample of a join is made up, and cannot show which few rows it lacks. */
+    private static final double LEAST_UNCANCELLED_ACROSS_SOURCES = 0.05;
 
     private final Scope scope;
     private final int shards;
@@ -40,18 +47,20 @@ final class ExpectedContents {
     private final PairCount pairs;
     private final Map<StoreId, List<SampledRows>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
+    private final Map<StoreId, Double> fedRows = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
-    private final Map<Source.Joined, Sample> pairsTested = new HashMap<>();
+    private final Map<Source, Sample> pairsTested = new HashMap<>();
+    private final IdentityHashMap<StoreInput, Double> keyCounts = new IdentityHashMap<>();
     private final IdentityHashMap<StoreInput, Sample> given = new IdentityHashMap<>();
 
     /**
      * A source's rows, and the steps that it takes to list them.
      *
-     *
      * @param partners the most rows that one row of a join's side is paired with
      * @param evenPart as in {@link JoinSample}
      * @param unseenShare likewise
      * @param patchedRows those that the patches of a join's sides are known to change
+     * @param isSpread whether a row's partners lie on all shards, as under a lookup
      */
     record Supply(
             Sample rows,
@@ -60,14 +69,18 @@ final class ExpectedContents {
             double partners,
             double evenPart,
             double unseenShare,
-            double patchedRows) {
+            double patchedRows,
+            boolean isSpread) {
+        double partnersOnOneShard() {
+            return isSpread ? 0 : partners;
+        }
 
         static Supply of(Sample rows) {
             return of(rows, Steps.READ);
         }
 
         static Supply of(Sample rows, double stepsEach) {
-            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 1, 0, 0);
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 1, 0, 0, false);
         }
     }
 
@@ -82,10 +95,6 @@ final class ExpectedContents {
 
     List<KeyScan> scansWanted() {
         return pairs.scansWanted();
-    }
-
-    double widestPatchedRow() {
-        return pairs.widestPatchedRow();
     }
 
     /** A patch that changes more rows than a fork starts with has added to them. */
@@ -115,7 +124,7 @@ final class ExpectedContents {
         });
     }
 
-    Sample pairsTested(Source.Joined join) {
+    Sample pairsTested(Source join) {
         var _ = of(join);
         return pairsTested.get(join);
     }
@@ -127,7 +136,7 @@ final class ExpectedContents {
         if (rows == null) {
             rows = of(flow.source())
                     .rows()
-                    .where(flow.filter())
+                    .where(KeyOrigins.counted(flow))
                     .select(flow.columns().stream()
                             .map(column -> Home.bind(column, shards))
                             .toList());
@@ -136,15 +145,70 @@ final class ExpectedContents {
         return rows;
     }
 
-    /** Groups and rankings are read a row at a time. */
+    /** A running concatenation gives each row the values of half its partition, on average. */
     private double stepsToRead(StoreId id) {
-        Store store = scope.store(id);
-        return store instanceof Store.Table || store instanceof Store.Index ? Steps.READ_IN_BATCH : Steps.READ;
+        if (!(scope.store(id) instanceof Store.Ranking ranking)) {
+            return Steps.READ;
+        }
+        long concatenations = ranking.window().stream()
+                .flatMap(window -> window.calls().stream())
+                .filter(call -> call.kind() == WindowCall.Kind.CONCATENATE)
+                .filter(call ->
+                        !call.frame().start().isBounded() || !call.frame().end().isBounded())
+                .count();
+        double rows = Math.max(1, of(id).size());
+        if (concatenations == 0) {
+            return Steps.READ_RANKED + Steps.READ * Math.max(fedRows.getOrDefault(id, 0.0), storedRows(id)) / rows;
+        }
+        var partitions = new KeyCounts(of(id), ranking.keyColumns());
+        double hottest = partitions.rowsOfHottestKey();
+        double partitionRows = Math.max(rows / Math.max(1, partitions.distinct()), hottest * hottest / rows);
+        return Steps.READ_RANKED + concatenations * Steps.READ * partitionRows / 2;
+    }
+
+    static boolean isSpreadByHome(StoreInput input) {
+        return input.flow().columns().stream()
+                .anyMatch(column -> Home.keyOf(column).isPresent());
+    }
+
+    /** A patch retracts the old rows and inserts the new ones. This part of the sampled rows is left once equal ones have cancelled. */
+    double uncancelledShare(List<StoreInput> inputs) {
+        var net = new HashMap<List<Object>, Double>();
+        var read = new HashSet<Source>();
+        double gross = 0;
+        for (StoreInput input :
+                inputs.stream().filter(each -> each.fill().isPresent()).toList()) {
+            List<Sample.Row> rows = givenBy(input).rows();
+            double[] weights = signedWeights(input);
+            for (int row = 0; row < weights.length; row++) {
+                gross += Math.abs(weights[row]);
+                net.merge(
+                        List.of(
+                                input.accumulators(),
+                                Arrays.asList(rows.get(row).values())),
+                        weights[row],
+                        Double::sum);
+            }
+            read.add(input.flow().source());
+        }
+        double least = read.size() > 1 ? LEAST_UNCANCELLED_ACROSS_SOURCES : 1.0 / net.size();
+        return gross == 0
+                ? 1
+                : Math.max(least, net.values().stream().mapToDouble(Math::abs).sum() / gross);
+    }
+
+    /** Those of the rows that an input gives, negative where it retracts them. */
+    double[] signedWeights(StoreInput input) {
+        Flow flow = input.flow();
+        return of(flow.source()).rows().where(KeyOrigins.counted(flow)).select(List.of(flow.copies())).rows().stream()
+                .mapToDouble(row -> row.values()[0] instanceof Long copies && copies < 0 ? -row.weight() : row.weight())
+                .toArray();
     }
 
     /** Makes a new store's sample from the rows that each of its inputs gives. */
     void define(Store.Derived store, List<StoreInput> inputs) {
         Sample rows = inputs.stream().map(this::givenBy).reduce(Sample.EMPTY, Sample::plus);
+        fedRows.put(store.id(), rows.size());
         stores.put(
                 store.id(),
                 switch (store) {
@@ -177,22 +241,54 @@ final class ExpectedContents {
 
     /** How many values of the store's key there are among the rows that an input gives. */
     double keysAmong(Store store, StoreInput input) {
-        return distinct.among(input.flow(), givenBy(input), store.keyColumns());
+        return keyCounts.computeIfAbsent(input, _ -> {
+            List<Integer> own = store.keyColumns().stream()
+                    .filter(column ->
+                            Home.keyOf(input.flow().columns().get(column)).isEmpty())
+                    .toList();
+            double count = distinct.among(input.flow(), givenBy(input), own);
+            // With a home, each key comes once for every shard that has a row of it.
+            return own.size() == store.keyColumns().size()
+                    ? count
+                    : Writes.met(count, givenBy(input).size(), shards);
+        });
     }
 
-    /** The bytes of an entry that an input writes, given the rows that it feeds. */
-    static double entryBytes(Store store, Sample fed) {
-        return ENTRY_BYTES + fed.rowBytes() * (store instanceof Store.Groups ? 1 : 1.5);
+    /** Of a row that an input adds to a store's runs. The inputs of groups share theirs, so it has the totals of all that are added. */
+    double packedRowBytes(Store store, StoreInput input) {
+        List<Expression> columns = input.flow().columns();
+        var packed = new ArrayList<Expression>();
+        for (int column = 0; column < columns.size(); column++) {
+            if (Home.keyOf(columns.get(column)).isEmpty()) {
+                packed.add(new Expression.Column(column, columns.get(column).type()));
+            }
+        }
+        if (store instanceof Store.Ranking ranking) {
+            packed.addAll(SortKey.values(ranking.order()));
+        }
+        Sample given = givenBy(input).thinnedTo(PackedSize.ROWS_OF_A_BLOCK).select(packed);
+        double keyCount = keysAmong(store, input);
+        if (!(store instanceof Store.Groups)) {
+            return PackedSize.ofRow(given, given.size(), keyCount, shards);
+        }
+        long accumulators = scope.added().get(store.id()).stream()
+                .flatMap(each -> each.accumulators().stream())
+                .distinct()
+                .count();
+        double growth = Math.log(Math.max(1, given.size() / Math.max(1, keyCount))) / Math.log(1 << Byte.SIZE);
+        return PackedSize.ofRow(given, keyCount, keyCount, shards)
+                + accumulators * growth
+                + BYTES_OF_A_TOTAL * (accumulators - input.accumulators().size());
     }
 
-    /** The entries that a store starts with. */
-    double heldEntries(StoreId store) {
+    /** The rows that a store starts with. */
+    double heldRows(StoreId store) {
         return heldRuns(store).stream().mapToDouble(SampledRows::rows).sum();
     }
 
-    /** The mean size of those, as they are stored. */
-    double heldEntryBytes(StoreId store) {
-        return heldRuns(store).stream().mapToDouble(SampledRows::bytes).sum() / Math.max(1, heldEntries(store));
+    /** The same with those that it does not show. */
+    double storedRows(StoreId store) {
+        return heldRuns(store).stream().mapToDouble(SampledRows::storedRows).sum();
     }
 
     private List<SampledRows> heldRuns(StoreId store) {
@@ -241,21 +337,30 @@ final class ExpectedContents {
 
     private Supply lookUp(Source.LookedUp source) {
         Source.Side own = source.rows();
+        double partners = 0;
         double read = of(own.store()).size();
-        double steps = read * stepsToRead(own.store());
+        double steps =
+                read * (stepsToRead(own.store()) + Steps.COLUMN * own.columns().size());
         Sample rows = of(own.store()).where(own.filter()).select(own.columns());
         for (Source.Lookup lookup : source.lookups()) {
             StoreId store = lookup.side().store();
             var key = new Flow(source, Expression.TRUE, lookup.key(), Expression.ONE);
-            double different = distinct.among(
-                    key,
-                    rows.select(lookup.key()),
-                    IntStream.range(0, lookup.key().size()).boxed().toList());
+            List<Integer> parts =
+                    IntStream.range(0, lookup.key().size()).boxed().toList();
+            Sample sought = rows.select(lookup.key());
+            double different = distinct.among(key, sought, parts);
+            partners = Math.max(partners, new KeyCounts(sought, parts).rowsOfHottestKey());
             rows = new LookupSample(lookup, scope.store(store), of(store)).appendedTo(rows, different);
             read += of(store).size();
-            steps += of(store).size() * stepsToRead(store) + rows.size() * Steps.PAIR;
+            double each = Steps.LOOK_UP + Steps.COLUMN * lookup.side().columns().size();
+            steps += of(store).size() * (stepsToRead(store) + each) + rows.size() * each;
         }
-        return new Supply(rows.where(source.filter()), read, steps, 0, 1, 0, 0);
+        pairsTested.put(source, rows);
+        // A fork's sample has its old rows, so it lacks those that the patch lets in.
+        double patched = Math.min(rows.size(), pairs.ofPatches(source));
+        Sample passed = rows.where(source.filter());
+        return new Supply(
+                patched > passed.size() ? rows.resized(patched) : passed, read, steps, partners, 1, 0, patched, true);
     }
 
     private Supply join(Source.Joined joined) {
@@ -282,7 +387,8 @@ final class ExpectedContents {
                 join.partners(),
                 join.evenPart(),
                 join.unseenShare(),
-                joined.kind().keepsRightColumns() ? patched * Math.min(1, rows / Math.max(1, join.pairs())) : patched);
+                joined.kind().keepsRightColumns() ? patched * Math.min(1, rows / Math.max(1, join.pairs())) : patched,
+                false);
     }
 
     private JoinSample.Stored sideOf(Source.Joined join, Source.Side side) {

@@ -49,7 +49,19 @@ final class ExpressionCosts {
 
     /** For all the rows of the input's join, which may give none of the pairs that it tests. Its first input pays. */
     double ofJoin(StoreInput input, double passes) {
-        if (!(input.flow().source() instanceof Source.Joined join) || !joinsPaidFor.add(Scan.of(input))) {
+        if (!joinsPaidFor.add(Scan.of(input))) {
+            return 0;
+        }
+        if (input.flow().source() instanceof Source.LookedUp source) {
+            List<Expression> keys = source.lookups().stream()
+                    .flatMap(lookup -> lookup.key().stream())
+                    .toList();
+            return source.sides().stream()
+                            .mapToDouble(side -> ofSide(side, passes))
+                            .sum()
+                    + inAll(contents.pairsTested(source), source.filter(), keys, passes);
+        }
+        if (!(input.flow().source() instanceof Source.Joined join)) {
             return 0;
         }
         return ofSide(join.left(), passes)
@@ -67,7 +79,7 @@ final class ExpressionCosts {
                 .toList();
         double[] nanos = timer.nanosPerRow(rows, formulas, passes * rows.size());
         for (int index = 0; index < nanos.length; index++) {
-            stepsPerRow.put(inputs.get(index), nanos[index] / Steps.NANOS);
+            stepsPerRow.put(inputs.get(index), nanos[index]);
         }
     }
 
@@ -77,10 +89,10 @@ final class ExpressionCosts {
 
     private double inAll(Sample rows, Expression filter, List<Expression> columns, double passes) {
         double nanos = timer.nanosPerRow(rows, List.of(formulas(filter, columns)), passes * rows.size())[0];
-        return rows.size() * nanos / Steps.NANOS;
+        return rows.size() * nanos;
     }
 
     private static Formulas formulas(Expression filter, List<Expression> columns) {
-        return new Formulas(filter, columns, Steps.NANOS * (Steps.FILTER + Steps.feedInBatch(columns.size())));
+        return new Formulas(filter, columns, Steps.FILTER + Steps.feed(columns.size()));
     }
 }

@@ -2,78 +2,89 @@ package dev.shunt.estimate;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.topology.ClusterShape;
+import java.util.HashMap;
 import java.util.List;
 
 /**
  * The disk and memory that a migration's stores take on the fullest of so many nodes.
  *
+ * <p>A backfill saves a run for each pile of rows that it sorts, and at least one a second. If that makes several, they are merged, and so
+ * saved once more. The first copy is gone soon after the store's stage has ended.
+ *
  * @param retainedBytes what one copy of the old version gains while it is retained
  */
 record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
-    /** A compaction holds its files twice for a while. */
-    private static final double COPIES = 2;
-    /** The count is mostly of entries before compression, so it leaves room for most errors of a sample, and this for the rest. */
-    static final double LEAST_DISK_DOUBT = 1.25 * COPIES;
+    /** For the errors of a sample. */
+    static final double LEAST_DISK_DOUBT = 1.75;
+
     /** The plan in the log and its snapshots, and the few rows that no sample shows. */
     private static final long FIXED_BYTES = 1 << 20;
-
-    /** The node that sorts rows spills them as they come and again in sorted runs, to a file that never shrinks. */
-    private static final double TIMES_SPILLED = 2;
 
     /** A migration's first checkpoint also holds what was written to its stores for up to this long before it began. */
     private static final double SECONDS_SINCE_A_CHECKPOINT = 5;
 
     private static final int MIGRATIONS_REMEMBERED = 20;
 
-    /** What is written stays in memory for about this much work: until a checkpoint is due, and then saved. */
-    private static final double UNSAVED_SECONDS = 4;
+    /** The next migration may be off by a little more than the worst so far. */
+    private static final double MARGIN_OF_DOUBT = 1.25;
 
-    private static final double HEAP_PER_WRITTEN_ROW = 250;
+    /** A changed row is retracted and inserted, in a small run that is then merged. */
+    private static final double COPIES_OF_A_CHANGE = 3;
+
+    /** A smaller store may owe its rows to the writes that are yet to come. */
+    private static final double LEAST_ROWS = 10_000;
 
     /** How many times larger rows are while they are sorted than when they are packed. */
-    private static final double UNPACKING = 4;
-    /** Down a chain of new views, about twice the counted rows get written. */
-    private static final double MEMORY_DOUBT = 2;
+    private static final double UNPACKING = 10;
 
-    /** The caches in the heap and in RocksDB together. Nodes are taken to be like this one. */
-    private static final double CACHE_BYTES = 0.45 * Runtime.getRuntime().maxMemory();
+    /** Nodes are taken to be like this one. */
+    private static final double HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    private static final double PILE_BYTES = Math.min(64 << 20, HEAP_BYTES / 256) / 3;
 
     /** The factor from counted bytes to their bound: enough to have covered each recent migration of this cluster. */
     static double diskDoubt(List<MigrationReport> history) {
         return history.reversed().stream()
                 .filter(report -> report.estimate().basis().diskBytes() > FIXED_BYTES)
                 .limit(MIGRATIONS_REMEMBERED)
-                .mapToDouble(report ->
-                        COPIES * report.diskBytes() / report.estimate().basis().diskBytes())
+                .mapToDouble(report -> MARGIN_OF_DOUBT
+                        * report.diskBytes()
+                        / report.estimate().basis().diskBytes())
                 .reduce(LEAST_DISK_DOUBT, Math::max);
     }
 
-    /** As counted, if writers change the stores for so many seconds too. */
+    /** All that is saved, if the migration takes so many seconds. */
     double diskBytes(double seconds) {
         return count.total(work -> diskBytes(work, seconds));
     }
 
-    /** What is only on the way is gone before a compaction copies the rest, so it needs no allowance for that. */
     double diskBytes(WorkCount.StoreWork work, double seconds) {
-        return work.bytesWrittenIn(seconds) * replicatedShare(work) + bytesOnTheWay(work) / COPIES;
+        return (work.storedBytes + bytesOnTheWay(work, seconds) + changedBytes(work, seconds)) * replicatedShare(work);
     }
 
     /** The most that is expected at any one time. */
-    double peakBytes() {
-        return count.total(work -> work.bytesWrittenIn(0) * replicatedShare(work) + bytesOnTheWay(work));
+    double peakBytes(double seconds) {
+        var onTheWay = new HashMap<Integer, Double>();
+        count.stores()
+                .values()
+                .forEach(work ->
+                        onTheWay.merge(work.stage, bytesOnTheWay(work, seconds) * replicatedShare(work), Double::sum));
+        return count.total(work -> work.storedBytes * replicatedShare(work))
+                + onTheWay.values().stream().reduce(0.0, Math::max);
     }
 
-    double spillBytes() {
-        return count.total(this::spillBytes);
+    private double bytesOnTheWay(WorkCount.StoreWork work, double seconds) {
+        double runs = 1 + work.shuffledBytes / shards / PILE_BYTES + seconds / Math.max(1, count.stages());
+        double merged = Math.clamp((runs - 2) / 2, 0, 1);
+        return Writes.met(work.storedBytes, work.shuffledBytes, runs) - (1 - merged) * work.storedBytes;
     }
 
-    /** Each replica keeps the saved ranges until their segment is attached. */
-    private double bytesOnTheWay(WorkCount.StoreWork work) {
-        return spillBytes(work) + work.rangeBytes * replicatedShare(work);
-    }
-
-    private double spillBytes(WorkCount.StoreWork work) {
-        return TIMES_SPILLED * work.shuffledBytes * Math.min(1, 1.0 / nodes + (work.skew - 1) / shards);
+    /** What writers change meanwhile. A checkpoint holds a row once, however often it was written, and there is about one a second. */
+    private static double changedBytes(WorkCount.StoreWork work, double seconds) {
+        return COPIES_OF_A_CHANGE
+                * work.rowBytes
+                * seconds
+                * Math.min(work.changesPerSecond, Math.max(work.rows, LEAST_ROWS));
     }
 
     private double replicatedShare(WorkCount.StoreWork work) {
@@ -81,8 +92,8 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     }
 
     long diskBound(double seconds, double doubt) {
-        return FIXED_BYTES
-                + (long) (doubt * (diskBytes(seconds + SECONDS_SINCE_A_CHECKPOINT) + retainedBytes * evenShare()));
+        double earlier = count.total(work -> changedBytes(work, SECONDS_SINCE_A_CHECKPOINT));
+        return FIXED_BYTES + (long) (doubt * (diskBytes(seconds) + (earlier + retainedBytes) * evenShare()));
     }
 
     private double evenShare() {
@@ -97,17 +108,16 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
         return new Footprint(count, 0, shards, nodes);
     }
 
-    /** What is being built or is unsaved, and the new state that the caches may keep afterwards. */
-    double memoryBound(double seconds, double workSeconds) {
-        return count.total(work -> memoryBound(work, seconds, workSeconds))
-                + Math.min(CACHE_BYTES, Math.max(peakBytes(), diskBytes(seconds)));
+    /** What is being sorted or is unsaved, and the new files that the system may cache afterwards. */
+    double memoryBound(double seconds) {
+        return Math.min(HEAP_BYTES / 3, count.total(work -> memoryBound(work, seconds)))
+                + Math.min(HEAP_BYTES / 2, diskBytes(seconds));
     }
 
-    double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {
-        double heap = (work.rowsWrittenIn(seconds) - work.rowsPacked) * HEAP_PER_WRITTEN_ROW
-                + 2 * work.bytesWrittenIn(seconds)
-                + UNPACKING * work.shuffledBytes;
-        double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
-        return MEMORY_DOUBT * heap / nodes * unsaved;
+    /** Backfills have an eighth of the heap, and unsaved changes a fifth. */
+    double memoryBound(WorkCount.StoreWork work, double seconds) {
+        double unsaved = changedBytes(work, Math.min(seconds, SECONDS_SINCE_A_CHECKPOINT));
+        return Math.min(HEAP_BYTES / 8, UNPACKING * work.shuffledBytes * work.skew / nodes)
+                + Math.min(HEAP_BYTES / 5, UNPACKING * unsaved / nodes);
     }
 }

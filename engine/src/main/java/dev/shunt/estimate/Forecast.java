@@ -8,8 +8,7 @@ import java.util.List;
  * An estimate, with the figures that only admission and pacing need.
  *
  * @param upkeepShare the part of the cluster that it takes to keep the added state fresh, less what a rebuild frees
- * @param peakBytes the extra disk that the fullest node is expected to need at most, with what is spilled and saved on the way
- * @param spillBytes the part of that which is spilled
+ * @param peakBytes the extra disk that the fullest node is expected to need at most, with what is saved on the way
  * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
  * @param leastLoadAfter the part of the time that the present writes would take under the new graph, on that day, if that is too much
  * @param secondsBack the bound on rolling a rebuild back, which its views would wait for too; 0 for any other change
@@ -21,16 +20,10 @@ public record Forecast(
         double leastUpkeepShare,
         double leastLoadAfter,
         long peakBytes,
-        long spillBytes,
         double secondsBack) {
     /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the expected peak. */
-    long diskNeeded(Budget budget) {
-        return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;
-    }
-
-    /** No checkpoint tells how much has been spilled, so that would count twice, and stop writers on a disk that has room. */
     public long diskToReserve(Budget budget) {
-        return diskNeeded(budget) - spillBytes;
+        return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;
     }
 
     /** A rebuild may be cancelled, or meet a failing row, at its very end. */
@@ -39,18 +32,17 @@ public record Forecast(
     }
 
     public Forecast with(Pacing other) {
-        return new Forecast(
-                estimate, other, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, spillBytes, secondsBack);
+        return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, secondsBack);
     }
 
     /** For a change without a budget. */
     public Forecast reservingNothing() {
-        return new Forecast(estimate, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, 0, 0, secondsBack);
+        return new Forecast(estimate, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, 0, secondsBack);
     }
 
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, 0, 0, 0);
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, 0, 0);
     }
 
     /** Where the model has failed. Nothing speaks against the migration, and nothing is learnt from it. */

@@ -32,7 +32,7 @@ final class FreedUpkeep {
     /** Going only by the rows that are written to it, which is quick. */
     double leastSteps() {
         double written = observed.traffic().rowsPerSecondOutside(kept());
-        return Steps.of(written, written);
+        return Steps.ofChanges(written);
     }
 
     private Dataflow kept() {

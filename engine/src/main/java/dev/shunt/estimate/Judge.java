@@ -93,7 +93,7 @@ public final class Judge {
     }
 
     private Optional<Objection> freeDisk(long freeBytes) {
-        long needed = forecast.diskNeeded(budget);
+        long needed = forecast.diskToReserve(budget);
         long usable = Math.max(0, freeBytes - DISK_RESERVE_BYTES);
         return objectIf(
                 needed > Math.max(usable, DISK_RESERVE_BYTES / 16),

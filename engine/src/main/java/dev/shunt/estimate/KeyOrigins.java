@@ -117,6 +117,30 @@ final class KeyOrigins {
         return ofPatch(side.store(), questionOf(join, side));
     }
 
+    /** By the key that each looks up. */
+    Optional<KeyHistogram> rowsOf(Source.LookedUp source, Source.Lookup lookup) {
+        Source.Side rows = source.rows();
+        return new Question(Expression.TRUE, lookup.key(), lookup.key().size(), false, MOST_STORES)
+                .behind(rows.columns(), rows.filter())
+                .flatMap(own -> ofStore(rows.store(), own));
+    }
+
+    Optional<KeyHistogram> changesOf(Source.Lookup lookup) {
+        StoreId fork = originalOf(lookup);
+        List<Expression> key = columns(scope.store(fork).keyColumns());
+        return ofPatch(fork, new Question(Expression.TRUE, key, key.size(), false, MOST_STORES));
+    }
+
+    /** The store that a lookup reads, or if that is a copy, the one that it copies. */
+    StoreId originalOf(Source.Lookup lookup) {
+        return lookup.referrers().isPresent()
+                        && scope.store(lookup.side().store()) instanceof Store.Derived copy
+                        && !copy.inputs().isEmpty()
+                        && copy.inputs().getFirst().flow().source() instanceof Source.LookedUp demanded
+                ? demanded.lookups().getFirst().side().store()
+                : lookup.side().store();
+    }
+
     boolean isFork(StoreId store) {
         return !scope.isLive(store) && scope.holderOf(store).isPresent();
     }
@@ -199,7 +223,8 @@ final class KeyOrigins {
                 .orElseGet(() -> Optional.of(new KeyHistogram()));
     }
 
-    private static Expression counted(Flow flow) {
+    /** Whether a row of its source counts at all. */
+    static Expression counted(Flow flow) {
         return flow.copies().equals(Expression.ONE)
                 ? flow.filter()
                 : Expressions.and(List.of(

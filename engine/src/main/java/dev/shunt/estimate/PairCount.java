@@ -35,8 +35,6 @@ final class PairCount {
     /** Whoever limits a size wants to be sure of it, so then a key that may be large counts as such. */
     private final boolean cautious;
 
-    private double widestPatchedRow;
-
     PairCount(Scope scope, ExpectedContents contents, Observations observed, Budget budget) {
         this.contents = contents;
         origins = new KeyOrigins(scope, contents, this::histogramOf, false);
@@ -110,17 +108,19 @@ final class PairCount {
         return pairs;
     }
 
-    private double ofPatch(Source.Joined join, Source.Side side, Optional<KeyHistogram> partners) {
-        Optional<KeyHistogram> changes = origins.changesOf(join, side);
-        double widest =
-                partners.flatMap(rows -> changes.map(rows::rowsOfLargestKeyIn)).orElse(0.0);
-        widestPatchedRow = Math.max(widestPatchedRow, widest);
-        return pairs(changes, partners).orElseGet(() -> ofLargestKey(partners));
+    /** The rows for which a patch changes what a lookup finds, if they have been counted. */
+    double ofPatches(Source.LookedUp source) {
+        return source.lookups().stream()
+                .filter(lookup -> origins.isFork(origins.originalOf(lookup)))
+                .mapToDouble(lookup -> {
+                    Optional<KeyHistogram> referrers = origins.rowsOf(source, lookup);
+                    return pairs(origins.changesOf(lookup), referrers).orElseGet(() -> ofLargestKey(referrers));
+                })
+                .sum();
     }
 
-    /** The most partners that a row which a patch changes has been counted to have. */
-    double widestPatchedRow() {
-        return widestPatchedRow;
+    private double ofPatch(Source.Joined join, Source.Side side, Optional<KeyHistogram> partners) {
+        return pairs(origins.changesOf(join, side), partners).orElseGet(() -> ofLargestKey(partners));
     }
 
     private Optional<KeyHistogram> partnersOnTheRight(Source.Joined join) {
@@ -148,6 +148,6 @@ final class PairCount {
     }
 
     private double rowsReadBy(KeyScan scan) {
-        return contents.heldEntries(scan.store().id());
+        return contents.storedRows(scan.store().id());
     }
 }

@@ -15,7 +15,7 @@ import java.util.List;
  * @param diskDoubt the same for the disk that it takes
  */
 public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
-    static final Speed FIRST_GUESS = new Speed(2_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
+    static final Speed FIRST_GUESS = new Speed(500_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
 
     static final double LEAST_DOUBT = 3;
 
@@ -90,10 +90,12 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */
     private static double miscount(MigrationReport report) {
         double done = report.work().stream()
-                .mapToDouble(work -> Steps.of(work.rowsRead(), work.rowsWritten()))
+                .mapToDouble(work -> Steps.ofBackfill(work.rowsRead(), work.rowsWritten()))
                 .sum();
         return (1 + done)
-                / (1 + Steps.of(report.estimate().rowsRead(), report.estimate().rowsWritten()));
+                / (1
+                        + Steps.ofBackfill(
+                                report.estimate().rowsRead(), report.estimate().rowsWritten()));
     }
 
     /** A geometric mean, which one migration that met a failover does not spoil. */

@@ -1,55 +1,70 @@
 package dev.shunt.estimate;
 
 /**
- * What the engine's operations cost, next to reading one entry. {@link Speed} says how long that takes, and
- * journal/estimates.md how they were measured.
+ * What the engine's operations cost. A step is a nanosecond of one core of the machine on which {@code EstimateBenchmark} measured them,
+ * and {@link Speed} says how long it takes here.
  */
 final class Steps {
-    /** About the processor time of a step. */
-    static final double NANOS = 300;
+    /** Reading a row of a table, an index or groups. */
+    static final double READ = 22;
 
-    static final double READ = 1;
+    /** Reading a row of a ranking or a window, with its result. */
+    static final double READ_RANKED = 70;
 
     /** Putting two rows of a join together, and testing them. */
-    static final double PAIR = 0.2;
+    static final double PAIR = 25;
 
-    /** Testing a row against an input's filter. */
-    static final double FILTER = 0.2;
+    /** Finding a scanned row's partner in one lookup. */
+    static final double LOOK_UP = 40;
 
-    /** Computing a row that passed, and adding it to a partial aggregate. */
-    static final double INPUT = 1.5;
+    /** Reading or copying one column of such a row. */
+    static final double COLUMN = 8;
 
-    /** Sending a partial aggregate, reading and writing its entry, and saving that on every replica. */
-    static final double WRITE = 8;
+    /** Finding whether a scanned row passes an input's filter and adds anything. */
+    static final double FILTER = 4;
 
-    /** Looking up the other side of a join for a changed row. */
-    static final double PROBE = 4;
+    /** Finding a changed row's partners by key, in a join or a lookup. */
+    static final double PROBE = 700;
 
-    /** Reading a row of a block, in a batch. */
-    static final double READ_IN_BATCH = 0.05;
+    /** Computing a changed row in an epoch's small batch. */
+    static final double CHANGE = 400;
 
-    /** Finding whether such a row passes an input's filter and adds anything. */
-    static final double FILTER_IN_BATCH = 0.04;
+    /** Sending what that adds to its store, reading the old row there, and merging and saving the new one. */
+    static final double WRITE = 1_500;
+
+    /** Starting and attaching one store's backfill on one shard, however few rows it has. */
+    static final double STORE = 500_000;
 
     private Steps() {}
 
-    /** Computing an input's columns for such a row. */
-    static double feedInBatch(int columns) {
-        return 0.2 + 0.08 * columns;
+    /** Computing an input's columns for a scanned row, and adding it up with others. */
+    static double feed(int columns) {
+        return 20 + 8.0 * columns;
     }
 
     /** Sending a backfill's row to its shard, and sorting it there. */
     static double shuffle(int columns) {
-        return 0.4 + 0.06 * columns;
+        return 60 + 15.0 * columns;
     }
 
     /** Packing a sorted row into a block, and saving that on every replica. */
     static double pack(int columns) {
-        return 0.1 + 0.05 * columns;
+        return 30 + 12.0 * columns;
     }
 
-    /** If each row that is read is fed once. */
-    static double of(double rowsRead, double rowsWritten) {
-        return rowsRead * (READ + FILTER + INPUT) + rowsWritten * WRITE;
+    /** On top of both, for a row that packs into more bytes than numbers do. It has text, which is an object for each value. */
+    static double text(int columns, double packedBytes) {
+        double bytes = Math.max(0, packedBytes - 3.0 * columns);
+        return 30 * Math.min(bytes, 12) + 3 * bytes;
+    }
+
+    /** For a backfill in which each row that is read is fed once. */
+    static double ofBackfill(double rowsRead, double rowsWritten) {
+        return rowsRead * (READ + FILTER + feed(3)) + rowsWritten * (shuffle(3) + pack(3));
+    }
+
+    /** For the rows that epochs write. */
+    static double ofChanges(double rowsWritten) {
+        return rowsWritten * (CHANGE + WRITE);
     }
 }

@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.algebra.WindowCall;
 import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -9,16 +8,16 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
-import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
-import dev.shunt.expression.Expression;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -30,9 +29,6 @@ final class WorkCount {
     /** A change retracts one row and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
 
-    /** A smaller store may owe its entries to the writes that are yet to come. */
-    private static final double LEAST_ENTRIES = 10_000;
-
     /** Expressions are timed with the care that so long a run of the present writes is worth. */
     private static final double SECONDS_OF_UPKEEP = 60;
 
@@ -41,7 +37,6 @@ final class WorkCount {
             StoreInput input,
             StoreId target,
             ExpectedContents.Supply supply,
-            double inputSteps,
             double expressionSteps,
             Writes writes,
             long sharers) {
@@ -53,16 +48,18 @@ final class WorkCount {
             return supply.rows().size();
         }
 
+        /** For a row that a backfill reads. */
         double steps() {
-            double feeding = input.fill().isPresent()
-                    ? Steps.FILTER_IN_BATCH + writes.aggregated() * Steps.feedInBatch(columns())
-                    : inputSteps;
-            return feeding + expressionSteps + writes.steps(columns());
+            return Steps.FILTER
+                    + expressionSteps
+                    + writes.aggregated() * sharers * Steps.feed(columns())
+                    + writes.shuffled() * Steps.shuffle(columns())
+                    + writes.stored() * Steps.pack(columns());
         }
 
         /** For a row that a writer changes. */
         double stepsOfAChange() {
-            return inputSteps + expressionSteps + writes.ofAChange() * Steps.WRITE;
+            return Steps.CHANGE + expressionSteps + writes.ofAChange() * Steps.WRITE;
         }
 
         private int columns() {
@@ -70,24 +67,44 @@ final class WorkCount {
         }
     }
 
+    /**
+     * The inputs of one fill.
+     *
+     * @param stepsPerChange what they take together for each row of the source that a writer changes
+     */
+    record Fill(ExpectedContents.Supply supply, StoreId target, int inputs, double stepsPerChange) {
+        /** What a change to the row with the most partners sets off on each shard that reads them. All shards share the rest. */
+        double stepsOfHottestRow(int shards) {
+            double reading = (Steps.READ + Steps.PAIR + ROWS_OF_A_CHANGE * inputs * Steps.feed(3))
+                    / (supply.isSpread() ? shards : 1);
+            return supply.partners() * (reading + ROWS_OF_A_CHANGE * stepsPerChange / shards);
+        }
+
+        private Fill plus(Fill other) {
+            return new Fill(supply, target, inputs + other.inputs, stepsPerChange + other.stepsPerChange);
+        }
+    }
+
     /** The migration's work on one store, and the work of keeping it fresh each second. */
     static final class StoreWork {
+        /** How many backfills must follow one another, up to and including its own. */
+        int stage;
+
         double steps;
+
+        /** The same if a fork were built anew, from the inputs that keep it fresh. */
+        double stepsWithoutPatch;
+
+        /** Those that it starts with, or if it is new, those that it ends with. */
+        double rows;
+
         double rowsWritten;
-        double entries;
-        double entryBytes;
-        /** What an entry holds already. It is written whole, whatever part of it changes. */
-        double heldEntryBytes;
+        double rowBytes;
 
-        double rowsPacked;
-
-        /** The size of the segments that stay, and of all that is sorted for them or for a patch. */
-        double packedBytes;
+        /** Packed, of the runs that stay, and of all that is sorted for them. */
+        double storedBytes;
 
         double shuffledBytes;
-
-        /** The same rows, as the saved ranges hold them. */
-        double rangeBytes;
 
         double upkeepSteps;
         /** Those of {@link #steps} that were timed, and not counted. */
@@ -108,15 +125,7 @@ final class WorkCount {
 
         /** Writers change the store too while the migration runs. */
         double rowsWrittenIn(double seconds) {
-            return rowsWritten + rowsPacked + changesPerSecond * seconds;
-        }
-
-        /** A checkpoint holds an entry once, however often it was written, and there is about one a second. */
-        double bytesWrittenIn(double seconds) {
-            double rewritten = Math.min(changesPerSecond * seconds, Math.max(entries, LEAST_ENTRIES) * (1 + seconds));
-            return (rowsWritten + rewritten) * entryBytes
-                    + (Math.min(rowsWritten, entries) + rewritten) * heldEntryBytes
-                    + packedBytes;
+            return rowsWritten + changesPerSecond * seconds;
         }
     }
 
@@ -126,9 +135,15 @@ final class WorkCount {
     private final ExpressionCosts expressions;
     private final List<InputWork> edges = new ArrayList<>();
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
-    private final Map<Integer, ExpectedContents.Supply> fills = new LinkedHashMap<>();
+    private final Map<Integer, Fill> fills = new LinkedHashMap<>();
 
-    private ChangedRows stepsBelowFills = ChangedRows.NONE;
+    /** The sources whose changes have been paid for: those of the migration, and those of writers. Their inputs share them. */
+    private final Set<Source> patchedSources = new HashSet<>();
+
+    private final Set<Source> probedSources = new HashSet<>();
+    private int stages;
+    private double charge;
+    private double stepsLostToPatches;
 
     WorkCount(Scope scope, Observations observed, Budget budget, ExpressionTimer timer) {
         this.scope = scope;
@@ -138,16 +153,11 @@ final class WorkCount {
         scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
     }
 
-    /** In the order of the dataflow. */
-    List<InputWork> edges() {
-        return edges;
-    }
-
     Map<StoreId, StoreWork> stores() {
         return stores;
     }
 
-    Map<Integer, ExpectedContents.Supply> fills() {
+    Map<Integer, Fill> fills() {
         return fills;
     }
 
@@ -166,58 +176,27 @@ final class WorkCount {
     double steps() {
         return total(work -> work.steps)
                 + fills.values().stream()
-                        .mapToDouble(ExpectedContents.Supply::steps)
+                        .mapToDouble(fill -> fill.supply.steps())
+                        .sum();
+    }
+
+    /** What the engine takes from a paced migration's allowance: each row that it reads, once for every input. */
+    double charge() {
+        return charge;
+    }
+
+    /** What the patches take beyond building their stores anew. It is negative where few rows differ. */
+    double stepsLostToPatches() {
+        return stepsLostToPatches
+                + fills.values().stream()
+                        .filter(fill -> scope.store(fill.target).forkOf().isPresent())
+                        .mapToDouble(fill -> fill.supply.steps())
                         .sum();
     }
 
     /** How many backfills must follow one another, at the most. */
     int stages() {
-        var depths = new HashMap<StoreId, Integer>();
-        for (InputWork edge : edges) {
-            int above = Scope.storesOf(edge.source()).stream()
-                    .mapToInt(store -> depths.getOrDefault(store, 0))
-                    .max()
-                    .orElse(0);
-            depths.merge(edge.target, above + (edge.input.fill().isPresent() ? 1 : 0), Math::max);
-        }
-        return depths.values().stream().max(Integer::compare).orElse(0);
-    }
-
-    /** The steps that inputs without a fill take, for the changes that this fill makes above them. */
-    double stepsSetOffBy(int fill) {
-        return stepsBelowFills.rowsByCause().getOrDefault(fill, 0.0);
-    }
-
-    /** The most rows that one row of a patch may move, as its partners in a join or its followers in a ranking. */
-    double widestPatchedRow() {
-        double widest = contents.widestPatchedRow();
-        for (InputWork edge : edges) {
-            if (edge.input.fill().isEmpty() && edge.source() instanceof Source.Joined join) {
-                widest = Math.max(widest, partnersOfAPatchedRow(join.left(), join.right(), join.keyWidth()));
-                widest = Math.max(widest, partnersOfAPatchedRow(join.right(), join.left(), join.keyWidth()));
-            }
-            if (isPatched(edge.target)
-                    && scope.store(edge.target) instanceof Store.Ranking ranking
-                    && ranking.limit().isEmpty()) {
-                widest = Math.max(widest, rowsOfHottestKey(edge.target, ranking.keyWidth()));
-            }
-        }
-        return widest;
-    }
-
-    private double partnersOfAPatchedRow(Source.Side side, Source.Side other, int keyWidth) {
-        return isPatched(side.store()) ? rowsOfHottestKey(other.store(), keyWidth) : 0;
-    }
-
-    private boolean isPatched(StoreId store) {
-        return !scope.isLive(store)
-                && scope.holderOf(store).isPresent()
-                && migrated(store).rows() > 0;
-    }
-
-    private double rowsOfHottestKey(StoreId store, int keyWidth) {
-        return new KeyCounts(contents.of(store), scope.store(store).keyColumns().subList(0, keyWidth))
-                .rowsOfHottestKey();
+        return stages;
     }
 
     /** The changes of live stores that the added inputs take in. */
@@ -235,21 +214,18 @@ final class WorkCount {
         Optional<StoreId> holder = scope.holderOf(store.id());
         if (holder.isEmpty()) {
             contents.define(store, inputs);
-            work.skew = skew(store);
-            work.entries = rowsOf(store.id());
+            work.rows = rowsOf(store.id());
         } else {
-            work.heldEntryBytes = contents.heldEntryBytes(store.id());
-            work.entries = contents.heldEntries(store.id());
+            work.rows = contents.heldRows(store.id());
         }
+        work.skew = skew(store, inputs);
+        double uncancelled = store.forkOf().isPresent() ? contents.uncancelledShare(inputs) : 1;
         for (StoreInput input : inputs) {
             InputWork edge = workOf(store, input, sharers(store, input, inputs));
-            work.entryBytes = Math.max(work.entryBytes, ExpectedContents.entryBytes(store, contents.givenBy(input)));
             edges.add(edge);
-            charge(edge, work);
+            chargeBackfill(edge, work, uncancelled);
+            chargeUpkeep(edge, work);
             chargeJoin(edge, work);
-        }
-        if (holder.isEmpty() && store instanceof Store.Ranking ranking) {
-            work.entryBytes += concatenatedBytes(ranking);
         }
         if (store.forkOf().isPresent() && holder.isPresent()) {
             contents.patch(store, inputs, work.migrated.rows());
@@ -259,27 +235,13 @@ final class WorkCount {
             work.leastTraffic = work.traffic;
         });
         work.changesPerSecond = work.traffic.rows();
-        stores.put(store.id(), work);
-    }
-
-    /** A running concatenation gives each row the values of half its partition, on average. */
-    private double concatenatedBytes(Store.Ranking ranking) {
-        List<Expression> arguments = ranking.window().stream()
-                .flatMap(window -> window.calls().stream())
-                .filter(call -> call.kind() == WindowCall.Kind.CONCATENATE)
-                .filter(call ->
-                        call.frame().start().isBounded() != call.frame().end().isBounded())
-                .map(WindowCall::argument)
-                .toList();
-        Sample rows = contents.of(ranking.id());
-        if (arguments.isEmpty() || rows.size() < 1) {
-            return 0;
+        if (store.forkOf().isPresent()
+                && inputs.stream().anyMatch(input -> input.fill().isEmpty())) {
+            stepsLostToPatches += work.steps - work.stepsWithoutPatch;
         }
-        var partitions = new KeyCounts(rows, ranking.keyColumns().subList(0, ranking.keyWidth()));
-        double hottest = partitions.rowsOfHottestKey();
-        double partitionRows =
-                Math.max(rows.size() / Math.max(1, partitions.distinct()), hottest * hottest / rows.size());
-        return rows.select(arguments).rowBytes() * partitionRows / 2;
+        work.steps += work.stage == 0 ? 0 : Steps.STORE * observed.shape().shardCount();
+        stages = Math.max(stages, work.stage);
+        stores.put(store.id(), work);
     }
 
     private InputWork workOf(Store.Derived store, StoreInput input, long sharers) {
@@ -287,35 +249,74 @@ final class WorkCount {
         double rows = Math.max(1, supply.rows().size());
 
         Writes writes = Writes.of(store, input, contents, observed.shape().shardCount());
-        double steps = Steps.FILTER + Steps.INPUT * contents.givenBy(input).size() / rows;
         double computing =
                 expressions.perRow(store, input, passesOver(input.flow().source()));
-        return new InputWork(input, store.id(), supply, steps, computing, writes.dividedBy(rows * sharers), sharers);
+        return new InputWork(input, store.id(), supply, computing, writes.dividedBy(rows * sharers), sharers);
     }
 
-    private void charge(InputWork edge, StoreWork work) {
+    /** @param uncancelled the part of a fill's rows that no other fill of the store retracts */
+    private void chargeBackfill(InputWork edge, StoreWork work, double uncancelled) {
         OptionalInt fill = edge.input.fill();
-        fill.ifPresent(number -> fills.put(number, edge.supply));
         // However the changes above add up, each row of the source changes at most once.
         ChangedRows migrated = fill.isPresent()
-                ? ChangedRows.of(fill.getAsInt(), edge.sourceRows())
+                ? ChangedRows.of(
+                        edge.source().stores().findFirst().map(StoreId::number).orElse(0), edge.sourceRows())
                 : changes(edge, this::migrated).atMost(edge.sourceRows()).atLeast(edge.supply.patchedRows());
-        double rows = migrated.rows();
-        double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
-        ChangedRows written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
-        work.steps += rows * (fill.isPresent() ? edge.steps() : ROWS_OF_A_CHANGE * (edge.steps() + probes));
-        work.timedSteps += rows * (fill.isPresent() ? 1 : ROWS_OF_A_CHANGE) * edge.expressionSteps;
-        if (fill.isEmpty()) {
-            stepsBelowFills = stepsBelowFills.plus(migrated.times(ROWS_OF_A_CHANGE * (edge.steps() + probes)));
+        double rows = migrated.rows() * (fill.isPresent() ? 1 : ROWS_OF_A_CHANGE);
+        fill.ifPresent(number ->
+                fills.merge(number, new Fill(edge.supply, edge.target, 1, edge.stepsOfAChange()), Fill::plus));
+        if (fill.isEmpty() && patchedSources.add(edge.source())) {
+            work.steps += stepsToFind(edge, rows);
+            work.stepsWithoutPatch += edge.supply.steps();
         }
-        work.rowsWritten += written.rows();
-        work.migrated = combined(edge, work.migrated, written.times(edge.sharers));
-        PackedSize rowBytes = PackedSize.of(contents.givenBy(edge.input));
-        work.rowsPacked += rows * edge.writes.packed();
-        work.packedBytes += rows * edge.writes.packed() * rowBytes.saved();
-        work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes.spilled();
-        work.rangeBytes += rows * edge.writes.shuffled() * rowBytes.saved();
+        double read = edge.supply.entriesRead();
+        charge += fill.isPresent() ? read : rows * read / Math.max(1, edge.sourceRows());
+        if (scope.store(edge.target).forkOf().isPresent()) {
+            double sign = fill.isEmpty()
+                    ? 1
+                    : Arrays.stream(contents.signedWeights(edge.input)).sum()
+                            / Math.max(1, contents.givenBy(edge.input).size());
+            work.stepsWithoutPatch += sign * edge.sourceRows() * edge.steps();
+        }
+        work.steps += rows * edge.steps();
+        work.timedSteps += rows * edge.expressionSteps;
+        int above = Scope.storesOf(edge.source()).stream()
+                .mapToInt(store -> stores.containsKey(store) ? stores.get(store).stage : 0)
+                .max()
+                .orElse(0);
+        work.stage = Math.max(work.stage, fill.isPresent() || above > 0 ? above + 1 : 0);
 
+        double keysOfEach = fill.isPresent() ? uncancelled * edge.writes.keys() : keysOfEach(edge, migrated.rows());
+        double stored =
+                edge.writes.keys() == 0 ? 0 : migrated.rows() * keysOfEach * edge.writes.stored() / edge.writes.keys();
+        double rowBytes = contents.packedRowBytes(scope.store(edge.target), edge.input);
+        work.rowBytes += rowBytes / edge.sharers;
+        work.steps += rows * edge.writes.shuffled() * Steps.text(edge.columns(), rowBytes);
+        work.rowsWritten += stored == 0 ? 0 : stored * edge.writes.reported() / edge.writes.stored();
+        work.storedBytes += stored
+                * rowBytes
+                * (fill.isPresent() || scope.store(edge.target) instanceof Store.Groups ? 1 : ROWS_OF_A_CHANGE);
+        work.shuffledBytes += rows * uncancelled * edge.writes.shuffled() * rowBytes;
+        if (scope.store(edge.target).forkOf().isPresent() || fill.isEmpty()) {
+            work.migrated = combined(edge, work.migrated, migrated.times(keysOfEach * edge.sharers));
+        }
+    }
+
+    /** Below a patch, the rows that differ are looked up before and after, unless scanning the source twice is cheaper. */
+    private static double stepsToFind(InputWork edge, double rows) {
+        double scanning = edge.supply.steps() + edge.sourceRows() * edge.steps();
+        return Math.min(rows * Steps.PROBE, 2 * scanning);
+    }
+
+    private void chargeUpkeep(InputWork edge, StoreWork work) {
+        double probes = probedSources.add(edge.source())
+                ? Steps.PROBE
+                        * switch (edge.source()) {
+                            case Source.Joined _ -> 1;
+                            case Source.LookedUp source -> source.lookups().size();
+                            case Source.Unit _, Source.Stored _, Source.FedValues _ -> 0;
+                        }
+                : 0;
         ChangedRows arriving = changes(edge, this::traffic);
         work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
@@ -328,7 +329,7 @@ final class WorkCount {
     /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
     private void chargeJoin(InputWork edge, StoreWork work) {
         double steps = expressions.ofJoin(edge.input, passesOver(edge.source()));
-        double hottest = edge.supply.partners() * observed.shape().shardCount();
+        double hottest = edge.supply.partnersOnOneShard() * observed.shape().shardCount();
         double once = edge.input.fill().isPresent()
                 ? steps + Math.max(0, hottest - edge.sourceRows()) * edge.expressionSteps
                 : ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
@@ -353,11 +354,11 @@ final class WorkCount {
     }
 
     /** A few changed rows fall into a group each. The more there are, the more of them share one. */
-    private double entriesOfEach(InputWork edge, double changedRows) {
+    private double keysOfEach(InputWork edge, double changedRows) {
         double passing = edge.writes.aggregated() * edge.sharers();
-        double groups = edge.writes.entries() * edge.sharers() * edge.sourceRows();
+        double groups = edge.writes.keys() * edge.sharers() * edge.sourceRows();
         if (!(scope.store(edge.target) instanceof Store.Groups) || changedRows * passing * groups == 0) {
-            return edge.writes.entries();
+            return edge.writes.keys();
         }
         double untouched =
                 Math.pow(Math.max(0, 1 - changedRows / edge.sourceRows()), edge.sourceRows() * passing / groups);
@@ -408,8 +409,12 @@ final class WorkCount {
                 : 1;
     }
 
-    private double skew(Store store) {
-        Sample rows = contents.of(store.id());
+    /** A partition lies on one shard with all its rows, also those beyond a limit. A store that is spread by a home is as even as its source. */
+    private double skew(Store.Derived store, List<StoreInput> inputs) {
+        if (inputs.isEmpty() || ExpectedContents.isSpreadByHome(inputs.getFirst())) {
+            return 1;
+        }
+        Sample rows = store instanceof Store.Ranking ? contents.givenBy(inputs.getFirst()) : contents.of(store.id());
         double hottest = new KeyCounts(rows, store.keyColumns().subList(0, store.partitionWidth())).rowsOfHottestKey();
         return 1 + hottest / Math.max(1, rows.size()) * (observed.shape().shardCount() - 1);
     }

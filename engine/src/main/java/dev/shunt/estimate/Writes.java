@@ -5,115 +5,88 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
-import dev.shunt.expression.Expression;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
- * What one input puts into a shard's state.
+ * What one input makes of its source's rows.
  *
  * @param aggregated the rows that add something to the store
- * @param entries what is written one by one, as changes
- * @param packed the rows that go into segments, and stay there
- * @param shuffled the rows that a backfill sends and sorts, for either
- * @param ofAChange the entries that the same rows write if they come as changes
+ * @param shuffled those that are sent and sorted, once the scan has added some up
+ * @param stored those that go into the store's runs
+ * @param reported those of its largest part, which the engine reports as written
+ * @param keys the store's rows that these are part of
+ * @param ofAChange what the same rows write if they come as changes, a few in each epoch
  */
-record Writes(double entries, double aggregated, double packed, double shuffled, double ofAChange) {
+record Writes(double aggregated, double shuffled, double stored, double reported, double keys, double ofAChange) {
     /** About how many rows a shard feeds in an epoch. */
     private static final double ROWS_OF_AN_EPOCH = 100_000;
 
     /** A scan adds up this many rows at a time before it sends them. */
     private static final double ROWS_ADDED_UP = 65_536;
 
-    /** About how many values of a MINIMUM or MAXIMUM lie in the group's own entry. Others take one each. */
-    private static final int VALUES_IN_A_GROUP = 12;
-
     /** For all the rows of the input's source. */
     static Writes of(Store.Derived store, StoreInput input, ExpectedContents contents, int shards) {
-        boolean staysPacked = input.fill().isPresent() && store.forkOf().isEmpty() && store.takesSegments();
         Sample given = contents.givenBy(input);
-        double sourceRows =
-                Math.max(1, contents.of(input.flow().source()).rows().size());
-        double heldEntries = contents.heldEntries(store.id());
         if (!(store instanceof Store.Groups groups)) {
             double rows = given.size();
-            return new Writes(
-                    staysPacked ? 0 : rows,
-                    rows,
-                    staysPacked ? rows : 0,
-                    input.fill().isPresent() ? rows : 0,
-                    rows);
+            return new Writes(rows, rows, rows, rows, rows, rows);
         }
         Sample fed = new Sample(given.rows().stream()
                 .filter(row -> addsAnything(row, groups.keyWidth()))
                 .toList());
         if (fed.rows().isEmpty()) {
-            return new Writes(0, 0, 0, 0, 0);
+            return new Writes(0, 0, 0, 0, 0, 0);
         }
-        var keys = new KeyCounts(fed, groups.keyColumns());
         // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
-        boolean addsGroups = heldEntries == 0
+        double held = contents.heldRows(store.id());
+        boolean addsGroups = held == 0
                 || input.accumulators()
                         .contains(groups.accumulators().getFirst().id());
         double distinct = Math.min(fed.size(), contents.keysAmong(groups, input));
-        double count = addsGroups ? distinct : Math.min(distinct, heldEntries);
-        double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
-        Map<Integer, Double> values = valuesOfExtremes(groups, input, fed);
-        double overflowing = values.values().stream()
-                .mapToDouble(kept -> Math.max(0, kept - count * VALUES_IN_A_GROUP))
+        double count = addsGroups ? distinct : Math.min(distinct, held);
+
+        double sourceRows =
+                Math.max(1, contents.of(input.flow().source()).rows().size());
+        List<Double> parts = rowsOfParts(groups, input, fed, count);
+        double buffers = Math.max(shards, sourceRows / ROWS_ADDED_UP);
+        double stored = parts.stream().mapToDouble(rows -> rows).sum();
+        double shuffled = parts.stream()
+                .mapToDouble(rows -> met(rows, fed.size(), buffers))
                 .sum();
-        // Changes write a group once in each epoch that meets it.
-        double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
-        double changed = Math.max(count, Math.min(met, keys.keysOfRuns())) + overflowing;
-        if (input.fill().isEmpty()) {
-            return new Writes(changed, fed.size(), 0, 0, changed);
-        }
-        double totals = values.size() < input.accumulators().size() ? count : 0;
-        double buffers = Math.max(shards, fed.size() / ROWS_ADDED_UP);
-        double shuffled = Math.min(fed.size(), totals * buffers)
-                + values.values().stream()
-                        .mapToDouble(kept -> Math.min(fed.size(), kept * buffers))
-                        .sum();
-        if (retractsOrigin(groups, input)) {
-            // These meet the groups that are computed again, and can only cancel their writes. How many is not known.
-            return new Writes(0, fed.size(), 0, shuffled, 0);
-        }
-        double packed =
-                totals + values.values().stream().mapToDouble(kept -> kept).sum();
-        return new Writes(
-                staysPacked ? 0 : count + overflowing, fed.size(), staysPacked ? packed : 0, shuffled, changed);
+        double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
+        double changed = Math.min(met(count, fed.size(), epochs), new KeyCounts(fed, groups.keyColumns()).keysOfRuns());
+        return new Writes(fed.size(), shuffled, stored, Collections.max(parts), count, Math.max(stored, changed));
     }
 
-    private static boolean retractsOrigin(Store.Groups groups, StoreInput input) {
-        return !input.flow().copies().equals(Expression.ONE)
-                && groups.forkOf()
-                        .filter(origin -> Scope.storesOf(input.flow().source()).equals(List.of(origin)))
-                        .isPresent();
+    /** So many rows of so many keys are dealt into some heaps, and added up in each. This many are left. */
+    static double met(double keys, double rows, double heaps) {
+        return keys == 0 ? 0 : Math.max(keys, heaps * keys * (1 - Math.pow(1 - 1 / heaps, rows / keys)));
     }
 
     Writes dividedBy(double rows) {
-        return new Writes(entries / rows, aggregated / rows, packed / rows, shuffled / rows, ofAChange / rows);
+        return new Writes(
+                aggregated / rows, shuffled / rows, stored / rows, reported / rows, keys / rows, ofAChange / rows);
     }
 
-    /** {@code columns} are those of the input. */
-    double steps(int columns) {
-        return entries * Steps.WRITE + shuffled * Steps.shuffle(columns) + packed * Steps.pack(columns);
-    }
-
-    /** For each column that is fed to a MINIMUM or MAXIMUM, how many values all groups together keep. */
-    private static Map<Integer, Double> valuesOfExtremes(Store.Groups groups, StoreInput input, Sample fed) {
-        var values = new TreeMap<Integer, Double>();
+    /** The totals have a row for each group, and a MINIMUM or MAXIMUM one for each of its values. */
+    private static List<Double> rowsOfParts(Store.Groups groups, StoreInput input, Sample fed, double count) {
+        var parts = new ArrayList<Double>();
         for (Accumulator accumulator : groups.accumulators()) {
             int column = input.accumulators().indexOf(accumulator.id());
             if (column >= 0 && accumulator.kind().isExtreme()) {
-                var columns = new ArrayList<>(groups.keyColumns());
-                columns.add(groups.keyWidth() + column);
-                values.put(columns.getLast(), new KeyCounts(fed, columns).distinct());
+                parts.add(Math.max(
+                        count,
+                        new KeyCounts(fed, Lists.concatenate(groups.keyColumns(), List.of(groups.keyWidth() + column)))
+                                .distinct()));
             }
         }
-        return values;
+        if (parts.size() < input.accumulators().size()) {
+            parts.add(count);
+        }
+        return parts;
     }
 
     private static boolean addsAnything(Sample.Row row, int keyWidth) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,38 +73,24 @@ class CostModelTest {
 
         assertThat(Stream.of(500, 9_000)
                         .map(bound -> rig.model(
-                                        rig.plan(with(query.formatted(bound))),
-                                        Observations.Traffic.NONE,
-                                        Budget.UNLIMITED)
-                                .patchesMostRows()))
-                .containsExactly(true, false);
-    }
-
-    @Test
-    void aPatchMayMoveThePartnersOfItsOwnSideOnly() {
-        String query = """
-                WITH c AS (SELECT region AS id, max(tier) AS tier FROM customers WHERE id < 5 * %d GROUP BY 1),
-                     o AS (SELECT customer, amount, count(*) AS n FROM orders WHERE region < %d GROUP BY 1, 2)
-                SELECT amount, tier, sum(n) FROM o JOIN c ON o.customer = c.id GROUP BY 1, 2""";
-        rig.migrate(rig.plan(with(query.formatted(900, 900))));
-
-        assertThat(Stream.of(query.formatted(950, 900), query.formatted(900, 950))
-                        .map(edit -> rig.model(rig.plan(with(edit)), Observations.Traffic.NONE, Budget.UNLIMITED)
-                                .patchMayMove(2_000)))
+                                                rig.plan(with(query.formatted(bound))),
+                                                Observations.Traffic.NONE,
+                                                Budget.UNLIMITED)
+                                        .secondsLostToPatches()
+                                > 0))
                 .containsExactly(true, false);
     }
 
     @Test
     void aRunningConcatenationGrowsWithItsPartitions() {
-        String query = "SELECT id, string_agg(amount::TEXT, '>') OVER (PARTITION BY %s ORDER BY id) FROM orders";
+        String query =
+                "SELECT max(length(path)) FROM (SELECT string_agg(amount::TEXT, '>') OVER (PARTITION BY %s ORDER BY id) AS path FROM orders) p";
+        ToDoubleFunction<String> steps = key -> rig.forecast(rig.plan(with(query.formatted(key))))
+                .estimate()
+                .basis()
+                .stepsPerShard();
 
-        assertThat(rig.forecast(rig.plan(with(query.formatted("customer"))))
-                        .estimate()
-                        .diskBytes())
-                .isGreaterThan(20
-                        * rig.forecast(rig.plan(with(query.formatted("amount"))))
-                                .estimate()
-                                .diskBytes());
+        assertThat(steps.applyAsDouble("customer")).isGreaterThan(20 * steps.applyAsDouble("amount"));
     }
 
     @Test

@@ -41,7 +41,7 @@ class CountdownTest {
     @Test
     void theTimeLeftFallsWithScansThatAreHeldBackThoughNoRowIsWrittenYet() {
         var writesAll = new Estimate(10, 60, ROWS, ROWS, 0, 0, Estimate.Upkeep.NONE, Estimate.Basis.NONE, List.of());
-        countdown = new Countdown(writesAll, new Pacing(Map.of(), Optional.of(ROWS / 10.0)), transition, 0);
+        countdown = new Countdown(writesAll, new Pacing(Optional.of(ROWS / 10.0)), transition, 0);
 
         for (long second = 1; second < 10; second++) {
             countdown.count(Map.of(fill, ROWS / 10), Map.of());

@@ -134,6 +134,17 @@ public final class EstimateRig implements AutoCloseable {
                 .estimate();
     }
 
+    /** With timed expressions. */
+    public static CostModel model(
+            EngineRig engine, Dataflow live, Plan plan, Observations.Traffic traffic, boolean glancing) {
+        var scope = new Scope(live, plan);
+        int shards = engine.states().size();
+        Observations observed =
+                observe(engine, plan, scope, glancing ? scope.glance(shards) : scope.closeLook(shards), 1, traffic);
+        return new CostModel(
+                plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(System::nanoTime));
+    }
+
     private static CostModel enlargedModel(
             EngineRig engine, Dataflow live, Plan plan, int times, Budget budget, LongSupplier clock) {
         var scope = new Scope(live, plan);

@@ -29,7 +29,9 @@ class ExpressionCostsTest {
     private static final Budget SHARE =
             new Budget(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty()).withShare(0.08);
     private static final String ARITHMETIC = "CASE WHEN kg > depot AND kg % 7 <> 0 THEN kg % 997 ELSE depot END";
-    private static final String CALL = "abs(kg - depot)";
+
+    /** It has no kernel. */
+    private static final String CALL = "width_bucket(kg, depot, 2000, 7)";
 
     /** For a batch of the timer's, so some 2 µs for each row. */
     private static final long COLD_NANOS = 250_000;

@@ -52,22 +52,22 @@ class KnownBudgetBugsTest {
                 .isNotEmpty();
     }
 
-    /** A backfill spills its rows twice, as they are. It saves them twice too, in ranges and in a segment, but compressed. */
+    /** A large backfill saves its rows twice: in the runs that it sorts, and in the one that those are merged into. */
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
             value = {
-                "md5(id || 'a') || md5(id || 'b') || md5(id || 'c') || md5(id || 'd') || md5(id || 'e'); 3.8; 4.5",
+                "md5(id || 'a') || md5(id || 'b') || md5(id || 'c') || md5(id || 'd') || md5(id || 'e'); 1.9; 2.3",
                 "repeat('abcd', 39) || id; 1.9; 2.6",
                 "repeat(depot % 2 || 'bcd', 40); 0; 0.5"
             })
-    void thePeakHasWhatIsSpilledAndWhatIsSaved(String label, double leastCopies, double mostCopies) {
+    void thePeakHasWhatIsSavedOnTheWay(String label, double leastCopies, double mostCopies) {
         loadScans();
         int times = 1_000;
         Plan plan = rig.plan(with("SELECT %s AS label, -id AS id, sum(kg) FROM scans GROUP BY 1, 2".formatted(label)));
         Forecast forecast = rig.forecastEnlarged(plan, times);
-        // Each of three nodes saves all the rows, and sorts a third of them.
-        double onOneNode = forecast.peakBytes() + 2.0 * forecast.spillBytes();
+        // Each of three nodes saves all the rows.
+        double onOneNode = forecast.peakBytes();
 
         assertThat(onOneNode / (160.0 * ROWS * times)).isBetween(leastCopies, mostCopies);
     }

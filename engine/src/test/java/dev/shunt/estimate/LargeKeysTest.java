@@ -161,19 +161,6 @@ class LargeKeysTest {
         assertThat(estimate(rig.plan(graph.formatted(40)))).isLessThan(100);
     }
 
-    /** Under a budget such a patch is judged in bulk, as it may have to be built so. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 7})
-    void aPatchedRowIsKnownToMoveThePartnersOfARareKeyIfItHasThatKey(long depotLetIn) {
-        String graph = belowAJoinWith("SELECT depot FROM audits WHERE score > %d GROUP BY depot");
-        rig.load("audits", 10, id -> new Object[] {id, id, id == depotLetIn ? 45L : 10L});
-        rig.load("scans", 40_000, id -> new Object[] {id, id % 1_999 == 0 ? 0L : id + 1, id, 1L});
-
-        assertThat(rig.model(rig.plan(graph.formatted(40)), Observations.Traffic.NONE, DISK)
-                        .patchMayMove(20))
-                .isEqualTo(depotLetIn == 0);
-    }
-
     private String belowAJoinWith(String good) {
         String graph = TABLES + "CREATE MATERIALIZED VIEW good AS " + good + ";" + """
                 CREATE MATERIALIZED VIEW parcels AS SELECT parcel, sum(kg) AS kg FROM scans JOIN good USING (depot) GROUP BY 1;

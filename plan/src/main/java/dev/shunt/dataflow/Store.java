@@ -50,15 +50,6 @@ public sealed interface Store {
     /** A store whose contents are a function of the rows fed to it. */
     sealed interface Derived extends Store {
         List<StoreInput> inputs();
-
-        /**
-         * Whether what a backfill builds can lie under it as it is. A check's inputs may differ in width, and a window keeps
-         * its results with its rows, so those two take it as changes.
-         */
-        default boolean takesSegments() {
-            return !(this instanceof Check)
-                    && !(this instanceof Ranking ranking && ranking.window().isPresent());
-        }
     }
 
     /**

@@ -63,7 +63,7 @@ public final class Admissions {
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
-    private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
+    private static final double SECONDS_WORTH_A_SECOND_PLAN = 1;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
     private final LeaderTerm term;
@@ -93,8 +93,7 @@ public final class Admissions {
             Forecast forecast,
             List<Judge.Objection> objections,
             List<String> remedies,
-            boolean patchesMostRows,
-            boolean patchMayOverrun,
+            double secondsLostToPatches,
             List<KeyScan> scansWanted) {
         Ruling whateverTheTraffic() {
             return new Ruling(
@@ -103,15 +102,14 @@ public final class Admissions {
                             .filter(objection -> !objection.dueToTraffic())
                             .toList(),
                     remedies,
-                    patchesMostRows,
-                    patchMayOverrun,
+                    secondsLostToPatches,
                     scansWanted);
         }
 
         /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
         Ruling whateverTheEstimate() {
             Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
-            return new Ruling(kept, List.of(), List.of(), patchesMostRows, patchMayOverrun, scansWanted);
+            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted);
         }
     }
 
@@ -291,35 +289,11 @@ public final class Admissions {
                         beginsAgain(journal, request) || buildsImported(request, planned)
                                 ? Ruling::whateverTheEstimate
                                 : excuse)
-                .thenCompose(ruling -> ruling.patchMayOverrun
-                        ? withoutPatches(journal, request, blockers, planned, ruling)
-                        : secondCopy(journal, request, planned, ruling)
-                                .thenCompose(cheaper -> cheaper.filter(copy ->
-                                                blockers.apply(copy.planned()).isEmpty())
-                                        .map(CompletableFuture::<Admission>completedFuture)
-                                        .orElseGet(() -> conclude(journal, request, planned, ruling))));
-    }
-
-    /**
-     * A patch that is too much for an epoch is built in bulk after all, when it is too late to refuse. So where the samples show
-     * that coming, a change with a budget is judged, and carried out, in bulk from the start.
-     */
-    private CompletableFuture<Admission> withoutPatches(
-            Journal journal,
-            PlanRequest request,
-            Function<PlannedChange, List<Blocker>> blockers,
-            PlannedChange patching,
-            Ruling ruling) {
-        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.values()));
-        Plan plan = term.ledger()
-                .setAside()
-                .plan(unpatched, journal, patching.plan().next().sources(), request.options())
-                .withObstacle(
-                        Set.of(ChangeClass.GREEN),
-                        "one row of a patch could be too much for an epoch, and so for the budget");
-        return saferThan(plan, journal, request).isPresent()
-                ? conclude(journal, request, patching, ruling)
-                : estimate(journal, request, Look.CLOSE, blockers, patching.carriedOutBy(plan, journal.live()));
+                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling)
+                        .thenCompose(cheaper -> cheaper.filter(
+                                        copy -> blockers.apply(copy.planned()).isEmpty())
+                                .map(CompletableFuture::<Admission>completedFuture)
+                                .orElseGet(() -> conclude(journal, request, planned, ruling))));
     }
 
     /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
@@ -350,25 +324,24 @@ public final class Admissions {
     }
 
     /**
-     * Present if the change is much cheaper without patches, as when a new filter drops nearly all rows. Finding out takes
+     * Present if the change is quicker without patches, as when a new filter drops nearly all rows. Finding out takes
      * another plan and another survey, so it is tried only where there is time to gain.
      */
     private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
             Journal journal, PlanRequest request, PlannedChange planned, Ruling patching) {
         Estimate patches = patching.forecast.estimate();
-        if (!patching.patchesMostRows || patches.rowsWritten() < ROWS_WORTH_A_SECOND_PLAN) {
+        if (patching.secondsLostToPatches < SECONDS_WORTH_A_SECOND_PLAN) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));
         Plan plan = term.ledger()
                 .setAside()
                 .plan(unpatched, journal, planned.plan().next().sources(), request.options())
-                .withObstacle(Set.of(ChangeClass.GREEN), "a patch would write over twice as many rows");
+                .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
         return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
                         .filter(copy -> ruling.objections.isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()
-                                && 2 * copy.estimate().rowsWritten() < patches.rowsWritten()
                                 && saferThan(plan, journal, request).isEmpty())
                         .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
     }
@@ -509,7 +482,7 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false, false, List.of());
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of());
         }
     }
 
@@ -522,9 +495,7 @@ public final class Admissions {
                 forecast,
                 objections,
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
-                model.patchesMostRows(),
-                !candidate.budget.isUnlimited()
-                        && model.patchMayMove(term.limits().fanOutEntries()),
+                model.secondsLostToPatches(),
                 model.scansWanted());
     }
 

@@ -56,8 +56,7 @@ final class Restarts {
                 || !Collections.disjoint(admitted.planned().claim().footprint().changed(), viewsCatchingUp())) {
             return admitted;
         }
-        var pacing = new Pacing(
-                admitted.forecast().pacing().surcharges(), entry.restart().get().allowedRowsPerSecond());
+        var pacing = new Pacing(entry.restart().get().allowedRowsPerSecond());
         return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
     }
 

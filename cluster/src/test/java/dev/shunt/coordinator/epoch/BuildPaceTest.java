@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class BuildPaceTest {
     private static final long MOST_ROWS = 1_000_000;
-    private static final Pacing SHARE = new Pacing(Map.of(), Optional.of(400.0));
+    private static final Pacing SHARE = new Pacing(Optional.of(400.0));
 
     @Test
     void aShareHoldsBackOnlyTheScansOfItsOwnMigration() {

@@ -81,6 +81,6 @@ class CrowdingTest {
                 new Estimate.Upkeep(0, 0, 0, load, Optional.empty()),
                 Estimate.Basis.NONE,
                 List.of());
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, diskBytes, 0, 0);
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, diskBytes, 0);
     }
 }

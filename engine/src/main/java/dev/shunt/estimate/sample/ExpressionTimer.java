@@ -26,7 +26,7 @@ public final class ExpressionTimer {
     private static final double PART_FOR_TIMING = 0.005;
 
     /** For each row, and each call, whether or not it has a kernel. */
-    private static final double NANOS_OF_A_CALL = 2;
+    private static final double NANOS_OF_A_CALL = 4;
 
     /** After so many rows the code has been compiled. */
     private static final double ROWS_TO_WARM_UP = 30_000;

@@ -1,76 +1,60 @@
 package dev.shunt.estimate.sample;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.LinkedHashSet;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.vector.ColumnPacker;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.zip.Deflater;
+import java.util.LongSummaryStatistics;
 
-/**
- * The mean bytes of a row in column blocks.
- *
- * @param spilled as a backfill holds and spills them
- * @param saved in a replica's files, which are compressed
- */
-public record PackedSize(double spilled, double saved) {
-    /** The part of its encoded size that a row takes in a block, at the most, but for its long texts. */
-    private static final double PACKING = 0.6;
+/** Finds what a row takes in a run's file, by packing some sampled rows as a block. */
+public final class PackedSize {
+    public static final int ROWS_OF_A_BLOCK = 128;
 
-    private static final int LONG_TEXT = 32;
-    private static final int ROWS = 32;
-    private static final int MOST_CHARACTERS_TRIED = 1_000;
+    /** For each row: a key's bits in the Bloom filter, and its part of a block's entry in the index. */
+    private static final double FILTER_BYTES = 1.25;
 
-    /** The files have LZ4, which finds repeats but does not shorten their codes. It leaves about twice what Deflate does. */
-    private static final double LZ4_TO_DEFLATE = 2;
+    private static final double INDEX_BYTES = 0.3;
 
-    /** A block has each different text once, and whole. */
-    public static PackedSize of(Sample sample) {
-        List<Sample.Row> rows =
-                sample.rows().subList(0, Math.min(ROWS, sample.rows().size()));
-        var texts = new LinkedHashSet<String>();
-        double all = 0;
-        double different = 0;
-        for (Sample.Row row : rows) {
-            for (Object value : row.values()) {
-                if (value instanceof String text && text.length() >= LONG_TEXT) {
-                    double bytes = (double) text.getBytes(UTF_8).length / rows.size();
-                    all += bytes;
-                    different += texts.add(text) ? bytes : 0;
-                }
-            }
+    private PackedSize() {}
+
+    /**
+     * @param rows how many are stored in all, with {@code keys} keys, sorted by the first column on each of so many {@code shards}
+     */
+    public static double ofRow(Sample sample, double rows, double keys, int shards) {
+        List<Sample.Row> some = sample.rows();
+        if (some.isEmpty()) {
+            return 0;
         }
-        double rest = PACKING * Math.max(0, sample.rowBytes() - all);
-        for (int column = 0; rows.size() == ROWS && column < rows.getFirst().values().length; column++) {
-            rest -= gainOfANarrowRange(sample, column);
+        var columns = new Vector[some.getFirst().values().length];
+        Arrays.setAll(
+                columns,
+                column -> Vectors.of(
+                        some.stream().map(row -> row.values()[column]).toArray(), some.size()));
+        var packed = new ByteWriter();
+        ColumnPacker packer = ColumnPacker.ofSeries(columns.length);
+        packer.load(columns, some.size());
+        packer.pack(0, some.size(), packed);
+        double bytes = (double) packed.size() / some.size()
+                + INDEX_BYTES
+                + FILTER_BYTES * Math.min(1, keys / Math.max(1, rows));
+        for (int column = 0; column < columns.length; column++) {
+            // A run keeps its first values apart, in the hope that they repeat.
+            Object[] common = packer.commonValues(column);
+            bytes += common != null && 2 * common.length > some.size()
+                    ? (double) RowCodec.encode(common).length / some.size()
+                    : 0;
         }
-        rest = rows.isEmpty() ? 0 : Math.max(1, rest);
-        return new PackedSize(rest + different, rest + (texts.isEmpty() ? 0 : different * leftByCompression(texts)));
+        return columns.length > 0 && columns[0] instanceof Vector.Longs first
+                ? bytes - bitsSavedBySorting(first, some.size(), rows / shards / ROWS_OF_A_BLOCK) / Byte.SIZE
+                : bytes;
     }
 
-    /** Integers take no more bits than the distance from their least. A few rows would not show that. */
-    private static double gainOfANarrowRange(Sample sample, int column) {
-        long least = Long.MAX_VALUE;
-        long most = Long.MIN_VALUE;
-        for (Sample.Row row : sample.rows()) {
-            if (!(row.values()[column] instanceof Long value)) {
-                return 0;
-            }
-            least = Math.min(least, value);
-            most = Math.max(most, value);
-        }
-        double bytes = (double) (Long.SIZE - Long.numberOfLeadingZeros(most - least)) / Byte.SIZE;
-        return Math.max(0, PACKING * sample.valueBytes(column) - bytes);
-    }
-
-    private static double leftByCompression(Set<String> texts) {
-        var tried = new StringBuilder();
-        texts.forEach(text -> tried.append(text, 0, Math.min(text.length(), MOST_CHARACTERS_TRIED)));
-        byte[] bytes = tried.toString().getBytes(UTF_8);
-        try (var deflater = new Deflater(Deflater.BEST_SPEED, true)) {
-            deflater.setInput(bytes);
-            deflater.finish();
-            return Math.min(1, LZ4_TO_DEFLATE * deflater.deflate(new byte[bytes.length]) / bytes.length);
-        }
+    /** A block's integers take the bits of their range, and each real block has only a part of the first column's. */
+    private static double bitsSavedBySorting(Vector.Longs column, int size, double blocks) {
+        LongSummaryStatistics values = Arrays.stream(column.values(), 0, size).summaryStatistics();
+        return Math.log(Math.clamp(blocks, 1, Math.max(1, (double) values.getMax() - values.getMin()))) / Math.log(2);
     }
 }

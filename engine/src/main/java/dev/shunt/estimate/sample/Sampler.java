@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * Samples one shard's part of a store. Runs know their sizes, so it goes through their rows at even strides, and at each stop reads a few
@@ -75,10 +74,17 @@ final class Sampler {
             return List.of(all.get());
         }
         var random = new SplittableRandom(seed);
-        double stride = (double) trace.storedRows() / stops;
-        return IntStream.range(0, stops)
-                .mapToObj(stop -> readAt((long) ((stop + random.nextDouble()) * stride), stride))
-                .toList();
+        long pieces = Math.ceilDiv(trace.storedRows(), NEIGHBOURS);
+        var samples = new ArrayList<SampledRows>();
+        // Strides are whole pieces, as a row that was drawn twice would pass for a value that repeats.
+        for (int stop = 0; stop < stops; stop++) {
+            long from = stop * pieces / stops * NEIGHBOURS;
+            long until = Math.min(trace.storedRows(), (stop + 1) * pieces / stops * NEIGHBOURS);
+            if (from < until) {
+                samples.add(readAt(random.nextLong(from, until), until - from));
+            }
+        }
+        return samples;
     }
 
     /** All the rows, unless there are more than {@code most}. */
@@ -90,7 +96,7 @@ final class Sampler {
                         .filter(all -> all.encoded().size() <= most);
     }
 
-    private SampledRows readAt(long storedRow, double stride) {
+    private SampledRows readAt(long storedRow, long stride) {
         PositionRange range = trace.rangeOfStoredRows(storedRow, NEIGHBOURS, work);
         BatchCursor cursor = trace.read(List.of(range), new BitSet(), work);
         int count = 0;
@@ -107,7 +113,7 @@ final class Sampler {
         }
         // A ranking takes these rows for all that their partitions have, so it shows too many of them.
         List<byte[]> encoded = read(range, NEIGHBOURS);
-        double weight = stride / Math.max(1, trace.storedRowsIn(range, work));
+        double weight = (double) stride / Math.max(1, trace.storedRowsIn(range, work));
         return new SampledRows(encoded, shown == 0 ? weight : weight * shown / Math.max(1, encoded.size()), stride);
     }
 
