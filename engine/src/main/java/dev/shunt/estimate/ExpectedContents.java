@@ -38,7 +38,7 @@ final class ExpectedContents {
     private static final double BYTES_OF_A_TOTAL = 1.5;
 
     /** A sample of a join is made up, and cannot show which few rows it lacks. */
-    private static final double LEAST_UNCANCELLED_ACROSS_SOURCES = 0.05;
+    private static final double LEAST_UNCANCELLED_ACROSS_SOURCES = 0.02;
 
     private final Scope scope;
     private final int shards;

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expression;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,9 +57,20 @@ record Writes(double aggregated, double shuffled, double stored, double reported
         double shuffled = parts.stream()
                 .mapToDouble(rows -> met(rows, fed.size(), buffers))
                 .sum();
+        if (retractsOrigin(groups, input)) {
+            // These meet the groups that are computed again, and can only cancel their rows. How many is not known.
+            return new Writes(fed.size(), shuffled, 0, 0, 0, 0);
+        }
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
         double changed = Math.min(met(count, fed.size(), epochs), new KeyCounts(fed, groups.keyColumns()).keysOfRuns());
         return new Writes(fed.size(), shuffled, stored, Collections.max(parts), count, Math.max(stored, changed));
+    }
+
+    private static boolean retractsOrigin(Store.Groups groups, StoreInput input) {
+        return !input.flow().copies().equals(Expression.ONE)
+                && groups.forkOf()
+                        .filter(origin -> Scope.storesOf(input.flow().source()).equals(List.of(origin)))
+                        .isPresent();
     }
 
     /** So many rows of so many keys are dealt into some heaps, and added up in each. This many are left. */

@@ -87,7 +87,7 @@ class ExpressionCostsTest {
     @Test
     void oneWithALittleOfThemDoes() {
         var timed =
-                forecast(CALL, Budget.UNLIMITED, clock(_ -> COLD_NANOS / 10)).estimate();
+                forecast(CALL, Budget.UNLIMITED, clock(_ -> COLD_NANOS / 25)).estimate();
         var untimed = forecast(CALL, Budget.UNLIMITED, () -> 0).estimate();
 
         assertThat(timed.seconds()).isGreaterThan(untimed.seconds());

@@ -370,9 +370,6 @@ class KnownBudgetBugsTest {
 
     /** The last view needs one more column in the join's index, so a wider index replaces that. */
     @Test
-    @ExpectedToFail(
-            value = "Views that are refused for their upkeep are admitted beside one that widens an index",
-            withExceptions = AssertionError.class)
     void viewsThatLeaveNoRoomAreRefusedBesideOneThatWidensAnIndexToo() {
         loadScans();
         rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
