@@ -112,14 +112,12 @@ class BufferedWritesTest implements Observer {
         rehearsal.enlargeSamples(_ -> true, 1e6);
         MigrationReport begun = begin(Change.FORK.target());
 
-        for (int tries = 0; tries < 4; tries++) {
-            awaitAScanOfOrders();
+        // Those stores take changes only once their own backfills have started.
+        while (steps.stream().filter(Step.Requeue.class::isInstance).count() < 4) {
+            assertThat(journal().history().find(begun.id())).isEmpty();
             overwhelmed = store -> isBuilt(store) && !isPatched(store);
-            // Those stores take changes only once their own backfills have started.
-            for (int from = steps.size(); steps.stream().skip(from).noneMatch(BufferedWritesTest::endsATry); ) {
-                assertThat(steps).noneMatch(Step.Swap.class::isInstance);
-                write();
-            }
+            write();
+            world.runFor(Duration.ofMillis(500));
         }
 
         assertThat(steps).noneMatch(Step.Replan.class::isInstance);
@@ -162,8 +160,12 @@ class BufferedWritesTest implements Observer {
         }
     }
 
+    /** If the failed epoch is only split, a backfill that has saved nothing starts anew after it, with no other step. */
     private static boolean endsATry(Step step) {
-        return step instanceof Step.Requeue || step instanceof Step.RollBack || step instanceof Step.Replan;
+        return step instanceof Step.Requeue
+                || step instanceof Step.RollBack
+                || step instanceof Step.Replan
+                || step instanceof Step.StartGeneration;
     }
 
     private void start(Definition first) {
