@@ -20,6 +20,9 @@ public interface EventLoop extends Executor {
     /** The processor time that the calling thread has used, whichever that is. It stands still while the thread waits for a core. */
     long processorNanos();
 
+    /** How many this process may use. */
+    int cores();
+
     default Duration since(Duration moment) {
         return now().minus(moment);
     }

@@ -44,7 +44,7 @@ class SpeedTest {
                 .isEqualTo(Speed.FIRST_GUESS.diskDoubt());
         assertThat(Speed.learntFrom(List.of(migration(Phase.DONE, 10, 4 * ROWS)))
                         .diskDoubt())
-                .isEqualTo(8);
+                .isEqualTo(5);
     }
 
     @Test

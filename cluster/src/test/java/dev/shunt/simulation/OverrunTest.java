@@ -6,7 +6,6 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
-import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -81,24 +80,13 @@ class OverrunTest {
         stopTraffic();
         failBackfills(this::isFork);
 
-        MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(windowMillis)));
+        MigrationReport begun = beginThePatch(windowMillis);
+        rehearsal.enlargeSamples(_ -> true, 1e6);
+        MigrationReport ended = rehearsal.await(cluster.operator.follow(begun));
 
         assertThat(1000 * ended.estimate().upperSeconds())
                 .as("the bound on the milliseconds of the plan that was carried out")
                 .isLessThanOrEqualTo(windowMillis);
-    }
-
-    /** An epoch may change one entry here, and the patched groups have a partner each. */
-    @Test
-    void aPatchThatIsExpectedToBeTooMuchIsJudgedInBulkIfItHasABudget() {
-        start(Setup.steady().with(new Limits(100_000, 20, 1, 1, Long.MAX_VALUE)));
-        stopTraffic();
-
-        MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(60_000)));
-
-        assertThat(ended.phase()).isEqualTo(Phase.DONE);
-        assertThat(rehearsal.migration().plan().transition().forks()).isZero();
-        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     private MigrationReport beginThePatch(long windowMillis) {

@@ -3,6 +3,7 @@ package dev.shunt.estimate;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.topology.ClusterShape;
 import java.util.List;
 
 /**
@@ -40,9 +41,18 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** A shorter migration is mostly overhead. */
     private static final double LEAST_SECONDS_THAT_SHOW = 2;
 
-    /** {@code history} has the oldest first. */
-    public static Speed learntFrom(List<MigrationReport> history) {
-        var rate = new Mean(FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
+    /** {@code history} has the oldest first. Each host is taken to have as many {@code cores} as this one. */
+    public static Speed learntFrom(List<MigrationReport> history, ClusterShape shape, int cores) {
+        return learntFrom(history, Math.min(1, (double) cores * shape.hostCount(shape.staying()) / shape.shardCount()));
+    }
+
+    /** With a core for each shard. */
+    static Speed learntFrom(List<MigrationReport> history) {
+        return learntFrom(history, 1);
+    }
+
+    private static Speed learntFrom(List<MigrationReport> history, double coresPerShard) {
+        var rate = new Mean(coresPerShard * FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
         double cold = FIRST_GUESS.coldSeconds;
         double shownDoubt = 0;

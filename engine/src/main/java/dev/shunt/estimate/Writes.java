@@ -75,7 +75,7 @@ record Writes(double aggregated, double shuffled, double stored, double reported
 
     /** So many rows of so many keys are dealt into some heaps, and added up in each. This many are left. */
     static double met(double keys, double rows, double heaps) {
-        return keys == 0 ? 0 : Math.max(keys, heaps * keys * (1 - Math.pow(1 - 1 / heaps, rows / keys)));
+        return rows <= keys || keys == 0 ? keys : -heaps * keys * Math.expm1(rows / keys * Math.log1p(-1 / heaps));
     }
 
     Writes dividedBy(double rows) {

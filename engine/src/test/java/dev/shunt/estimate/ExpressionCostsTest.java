@@ -8,6 +8,8 @@ import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.planner.Plan;
+import dev.shunt.testing.Shapes;
+import dev.shunt.topology.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the timing of expressions does to an estimate, by clocks that play cold code and costly calls. */
 class ExpressionCostsTest {
@@ -119,11 +120,14 @@ class ExpressionCostsTest {
 
     /** The second of those changes, on a cluster that has not yet shown how slow it is. */
     @Test
-    @ExpectedToFail(
-            value = "A slow cluster's first change that is mostly expressions can pass its bound",
-            withExceptions = AssertionError.class)
     void theFirstBoundCoversASlowClusterToo() {
-        assertThat(CostModel.upperSeconds(4.2, 0, Speed.learntFrom(List.of()))).isGreaterThan(33.1);
+        Speed speed = Speed.learntFrom(
+                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 4);
+        double slowness = Speed.FIRST_GUESS.stepsPerSecond() / speed.stepsPerSecond();
+
+        // Of the 4.2 s that a core for each shard was expected to take, 1.5 were work, and the rest overhead and cold
+        // code.
+        assertThat(CostModel.upperSeconds(2.7 + 1.5 * slowness, 0, speed)).isGreaterThan(33.1);
     }
 
     @Test

@@ -394,12 +394,13 @@ public final class Admissions {
                                 "--allow-rebuild, which lets these go stale meanwhile: " + String.join(", ", views)));
     }
 
-    private static Candidate candidate(Journal journal, Plan plan, Budget budget) {
+    private Candidate candidate(Journal journal, Plan plan, Budget budget) {
         return new Candidate(
                 plan,
                 new Scope(journal.live().dataflow(), plan),
                 budget,
-                Speed.learntFrom(journal.history().reports()));
+                Speed.learntFrom(
+                        journal.history().reports(), term.shape(), term.loop().cores()));
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {

@@ -42,6 +42,12 @@ public final class SimulatedThread implements EventLoop {
         return world.now();
     }
 
+    /** No simulated thread waits for another's. */
+    @Override
+    public int cores() {
+        return Integer.MAX_VALUE;
+    }
+
     @Override
     public long processorNanos() {
         return 0;
