@@ -45,7 +45,7 @@ final class BackfillBenchmark {
     private void run(Workload workload, Path folder, int rounds) {
         try (ExecutorService pool =
                         Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), this::newThread);
-                var storage = new RigStorage.OnDisk(folder, SHARDS, 4L << 30, 1L << 30);
+                var storage = new RigStorage.OnDisk(folder, SHARDS, 4L << 30);
                 EngineRig rig = EngineRig.pooled(NODES, storage.open(), pool)) {
             Plan tables = planner.plan(GraphVersion.EMPTY, workload.baseTables(), OPTIONS, 1);
             var writes = new DrawnWrites(workload, tables.next().catalog());

@@ -51,7 +51,7 @@ final class SteadyBenchmark {
 
     private void run(Workload workload, Path folder, int writesEachEpoch) {
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS, this::newThread);
-                var storage = new RigStorage.OnDisk(folder, SHARDS, 4L << 30, 1L << 30);
+                var storage = new RigStorage.OnDisk(folder, SHARDS, 4L << 30);
                 EngineRig rig = EngineRig.pooled(NODES, storage.open(), pool)) {
             var census = new Census();
             if (Boolean.getBoolean("census")) {

@@ -47,7 +47,7 @@ interface RigStorage extends AutoCloseable {
     }
 
     final class OnDisk implements RigStorage {
-        /** So little that the cache keeps letting go, and reads reach the disk. */
+        /** Only {@link DiskReplicas#pressure} heeds it. */
         private static final long HEAP_BYTES = 256 << 10;
 
         private final DiskReplicas replicas;
@@ -56,10 +56,10 @@ interface RigStorage extends AutoCloseable {
         private long generation;
 
         OnDisk(Path folder, int shards) {
-            this(folder, shards, HEAP_BYTES, 32 << 20);
+            this(folder, shards, HEAP_BYTES);
         }
 
-        OnDisk(Path folder, int shards, long heapBytes, long nativeBytes) {
+        OnDisk(Path folder, int shards, long heapBytes) {
             this.replicas =
                     new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), heapBytes, Sizes.STANDARD, 2);
             this.shards = IntStream.range(0, shards).mapToObj(ShardId::new).toList();

@@ -190,7 +190,7 @@ class ResourcesTest {
         eventually(() -> {
             rig.checkpoint();
             assertThat(Rig.trace(rig.state, Rig.space(101)).runs()).hasSizeLessThan(4);
-            assertThat(rig.names(A)).hasSizeLessThan(40);
+            assertThat(rig.names(A)).hasSizeLessThan(72);
         });
         assertRows(rig.lead(A), Rig.space(101), 100);
     }

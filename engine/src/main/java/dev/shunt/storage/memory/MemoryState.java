@@ -1,15 +1,12 @@
 package dev.shunt.storage.memory;
 
 import dev.shunt.batch.Sizes;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.storage.state.Cut;
 import dev.shunt.storage.state.FileMaker;
 import dev.shunt.storage.state.LeaderState;
 import dev.shunt.storage.state.StateResources;
-import dev.shunt.trace.Space;
-import dev.shunt.trace.Trace;
 import dev.shunt.trace.files.MemoryFolder;
 import java.util.concurrent.CompletableFuture;
 
@@ -56,13 +53,6 @@ public final class MemoryState extends LeaderState {
         if (!replica.stage(written.manifest()) || !replica.install(id)) {
             throw new IllegalStateException(id + " lacks a file");
         }
-    }
-
-    /** The rows in the runs of a store's own space, some of which may cancel. */
-    public int size(int store) {
-        return Math.toIntExact(traces(Space.of(new StoreId(store))).values().stream()
-                .mapToLong(Trace::storedRows)
-                .sum());
     }
 
     /** Takes a checkpoint, and leads another replica from that. So the copy lacks what was written after the last seal. */

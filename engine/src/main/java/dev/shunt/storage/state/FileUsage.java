@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Which runs in files a shard's spaces hold, and so how much of each file is alive. It pins those files. For one thread at a time. */
 final class FileUsage {
-    private static final int MOST_SMALL_FILES = 32;
+    private static final int MOST_SMALL_FILES = 64;
 
     private final ReplicaFiles replica;
     private final Map<RunFile, Use> files = new LinkedHashMap<>();
@@ -99,7 +99,7 @@ final class FileUsage {
     }
 
     /**
-     * The runs that should leave their files, so that those can be deleted. Files that are mostly dead go for as long as over a ninth
+     * The runs that should leave their files, so that those can be deleted. Files that are mostly dead go for as long as over a fifth
      * of all bytes are dead, and the emptier half of the small ones when those are many.
      */
     List<FileRun> toMove(long smallBytes) {
@@ -110,7 +110,7 @@ final class FileUsage {
                 excess += use.deadBytes();
                 movable.add(use);
             }
-            excess -= use.liveBytes / 8;
+            excess -= use.liveBytes / 4;
         }
         movable.sort(Comparator.comparingDouble(use -> (double) use.liveBytes / use.file.bytes()));
         var runs = new ArrayList<FileRun>();

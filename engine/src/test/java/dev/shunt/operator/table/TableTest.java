@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.operator.StoreOperator;
+import dev.shunt.storage.StateReader;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.EngineRig;
@@ -93,7 +94,7 @@ class TableTest {
                     .mapToObj(id -> EngineRig.upsert(TABLE, 2 * id, "a", value))
                     .toList());
             state.checkpoint();
-            assertThat(state.size(TABLE.id().number())).isLessThanOrEqualTo(5 * NUMBERS);
+            assertThat(storedRows(state)).isLessThanOrEqualTo(5 * NUMBERS);
         }
     }
 
@@ -109,7 +110,7 @@ class TableTest {
             state.seal().close();
         }
 
-        assertThat(state.size(TABLE.id().number())).isZero();
+        assertThat(storedRows(state)).isZero();
     }
 
     private void load() {
@@ -187,5 +188,11 @@ class TableTest {
                         .filter(row -> range.contains(row.getKey()))
                         .map(row -> new Batches.Weighted(row.getValue(), 1))
                         .toList());
+    }
+
+    private static long storedRows(StateReader state) {
+        return state.traces(Space.of(TABLE.id())).values().stream()
+                .mapToLong(Trace::storedRows)
+                .sum();
     }
 }
