@@ -164,13 +164,14 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
 
     /** Each shard's rows, in their order, or null where it gets none. */
     public WeightedBatch[] partition(WeightedBatch rows, int shardCount) {
-        var parts = new WeightedBatch[shardCount];
+
         int[] shards = shardsOf(rows, shardCount);
         var counts = new int[shardCount];
         for (int shard : shards) {
             counts[shard]++;
         }
         if (shards.length > 0 && counts[shards[0]] == shards.length) {
+            var parts = new WeightedBatch[shardCount];
             parts[shards[0]] = rows;
             return parts;
         }
@@ -181,11 +182,7 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         for (int row = shards.length - 1; row >= 0; row--) {
             rowsOfShard[shards[row]][--counts[shards[row]]] = row;
         }
-        for (int shard = 0; shard < shardCount; shard++) {
-            int[] own = rowsOfShard[shard];
-            parts[shard] = own == null ? null : rows.select(own, own.length);
-        }
-        return parts;
+        return rows.selectEach(rowsOfShard);
     }
 
     /** Each row's shard. */

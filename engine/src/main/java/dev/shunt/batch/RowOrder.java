@@ -78,10 +78,6 @@ public record RowOrder(List<Part> parts) {
         return new RowOrder(all);
     }
 
-    public boolean startsWithFirstColumn() {
-        return !parts.isEmpty() && parts.getFirst() instanceof Key key && key.column == 0 && !key.descending;
-    }
-
     /** Replaces the buffer's contents with a row's position. */
     public void write(Columns rows, int row, ByteWriter out) {
         writeLeading(parts.size(), rows, row, out);

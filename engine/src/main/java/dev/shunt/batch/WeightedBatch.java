@@ -10,7 +10,6 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
@@ -28,12 +27,6 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
 
     /** It stands for no rows of any width. */
     public static final WeightedBatch EMPTY = new WeightedBatch(new Vector[0], new long[0], 0);
-
-    /** A probe that misses the cache fetches a whole block. */
-    private static final int BLOCK_BYTES = 24 << 10;
-
-    /** About how many times smaller rows are once they are packed. */
-    private static final int PACKING = 3;
 
     /** The rows of a block, from one up to another. */
     public static WeightedBatch unpack(PackedColumns block, int from, int until) {
@@ -83,6 +76,23 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
         return new WeightedBatch(map(column -> column.select(rows, count)), selectedWeights, count);
     }
 
+    /** A batch for each list of rows that is not null. It goes column by column, so that each comes into the cache once. */
+    WeightedBatch[] selectEach(int[][] lists) {
+        var parts = new WeightedBatch[lists.length];
+        var bare = new WeightedBatch(new Vector[columns.length], weights, size);
+        for (int part = 0; part < parts.length; part++) {
+            parts[part] = lists[part] == null ? null : bare.select(lists[part], lists[part].length);
+        }
+        for (int column = 0; column < columns.length; column++) {
+            for (int part = 0; part < parts.length && columns[column] != null; part++) {
+                if (parts[part] != null) {
+                    parts[part].columns[column] = columns[column].select(lists[part], lists[part].length);
+                }
+            }
+        }
+        return parts;
+    }
+
     public WeightedBatch slice(int from, int until) {
         if (until - from == size) {
             return this;
@@ -91,18 +101,6 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
                 map(column -> Vectors.slice(column, from, until)),
                 Arrays.copyOfRange(weights, from, until),
                 until - from);
-    }
-
-    /** Even parts of at most so many rows, and of fewer if the rows are wide. */
-    public List<WeightedBatch> cutIntoBlocks(int blockRows) {
-        if (size == 0) {
-            return List.of();
-        }
-        int most = Math.clamp((long) BLOCK_BYTES * PACKING * size / heapBytes(), 1, blockRows);
-        int each = Math.ceilDiv(size, Math.ceilDiv(size, most));
-        return IntStream.range(0, Math.ceilDiv(size, each))
-                .mapToObj(block -> slice(block * each, Math.min(size, (block + 1) * each)))
-                .toList();
     }
 
     private Vector[] map(UnaryOperator<Vector> change) {

@@ -10,7 +10,7 @@ import java.util.List;
 /** Finds where the rows of some neighbouring keys lie in all runs of a trace. It decodes none of them. */
 final class KeyProbe {
     /** For how many keys at a time the blocks are fetched ahead. */
-    private static final int PREFETCHED = Integer.getInteger("pf", 32);
+    private static final int PREFETCHED = 32;
 
     private final Trace trace;
     private final Keys keys;

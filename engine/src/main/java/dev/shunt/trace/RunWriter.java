@@ -15,9 +15,9 @@ import java.util.List;
 /** Packs consolidated rows, which come in order, into the bytes of one {@link PackedRun}. */
 public final class RunWriter {
     /** A probe copies and checks a whole block, while a scan pays for each column of each block. See journal/run-format.md. */
-    private static final int BLOCK_BYTES = Integer.getInteger("bb", 3 << 10);
+    private static final int BLOCK_BYTES = 3 << 10;
 
-    private static final int MOST_BLOCK_ROWS = Integer.getInteger("br", 128);
+    private static final int MOST_BLOCK_ROWS = 128;
     private static final int LEAST_BLOCK_ROWS = 16;
 
     /** Rows that take more of the heap than this are never in one block, however few they are. */
@@ -93,8 +93,7 @@ public final class RunWriter {
 
     private void writeBlock(WeightedBatch batch, int from, int until) {
         int fenceLength = encodeFence(batch, from);
-        // After a fence that was cut short, a key may be looked for from the block before, so both need the same
-        // filter.
+        // A key after a fence that was cut short is looked for from the block before, in that one's filter.
         if (unfilteredBlocks >= Math.min(BLOCKS_PER_FILTER, sizes.blockRows()) && fenceLength < Fences.MOST_BYTES) {
             writeFilter();
         }

@@ -177,27 +177,6 @@ public record Trace(BatchShape shape, List<Run> runs) {
         return rows;
     }
 
-    /**
-     * Neighbouring runs that should become one, or none. With 4 as {@code mergedRuns}, runs of 1-3 rows are in the lowest tier, those
-     * of 4-15 in the next, and four of a tier are due. A run counts as no smaller than any newer one, or those between two large runs
-     * would never meet.
-     */
-    public List<Run> dueMerge(int mergedRuns) {
-        int tier = -1;
-        int end = runs.size();
-        for (int index = runs.size() - 1; index >= 0; index--) {
-            int own = (int) (Math.log(runs.get(index).rows() + 0.5) / Math.log(mergedRuns));
-            if (own > tier) {
-                tier = own;
-                end = index + 1;
-            }
-            if (end - index == mergedRuns) {
-                return runs.subList(index, end);
-            }
-        }
-        return List.of();
-    }
-
     /** The rows of the one run that can {@linkplain #replace replace} these neighbours. */
     public BatchCursor merge(List<Run> neighbours, WorkContext work) {
         var all = new BitSet();

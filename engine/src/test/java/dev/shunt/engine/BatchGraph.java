@@ -245,7 +245,9 @@ final class BatchGraph {
     }
 
     private Trace merged(Trace trace) {
-        List<Run> due = trace.dueMerge(work.sizes().mergedRuns());
+        List<Run> runs = trace.runs();
+        List<Run> due =
+                runs.size() < work.sizes().mergedRuns() ? List.of() : runs.subList(runs.size() % 2, runs.size());
         return due.isEmpty()
                 ? trace
                 : merged(trace.replace(

@@ -130,16 +130,6 @@ class TraceTest {
     }
 
     @Test
-    void runsAndRewritesGrowWithTheLogarithmOfTheRows() {
-        Trace trace = Trace.empty(TABLE);
-        for (int epoch = 0; epoch < 1000; epoch++) {
-            trace = settled(trace.insert(numbered(4 * epoch, 4 * epoch + 4, 1), work));
-            assertThat(trace.runs()).hasSizeLessThanOrEqualTo(3 * 5);
-        }
-        assertThat(work.rowsWritten()).isLessThanOrEqualTo(5 * 4000);
-    }
-
-    @Test
     void aTombstoneGoesOnceNothingLiesUnderIt() {
         Trace trace = Trace.empty(TABLE).insert(numbered(0, 100, 1), work).insert(numbered(0, 100, -1), work);
 
@@ -239,11 +229,6 @@ class TraceTest {
 
     private static Keys ids(int from, int until) {
         return Keys.ofSorted(TABLE.order(), 1, numbered(from, until, 1));
-    }
-
-    private Trace settled(Trace trace) {
-        List<Run> due = trace.dueMerge(work.sizes().mergedRuns());
-        return due.isEmpty() ? trace : settled(trace.replace(due, merge(trace, due)));
     }
 
     private Run merge(Trace trace, List<Run> runs) {

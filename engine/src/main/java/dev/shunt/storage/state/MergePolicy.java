@@ -16,6 +16,8 @@ final class MergePolicy {
     /** A merge holds a block of each run. */
     private static final int MOST_RUNS = 16;
 
+    private static final int READS_PER_MERGED_ROW = 4;
+
     /** What {@code holders} gives for a run that is not to be merged. */
     static final int LEFT_ALONE = 0;
 
@@ -70,8 +72,11 @@ final class MergePolicy {
         return due;
     }
 
-    /** A trace's first runs are due too once a quarter of their rows are retractions, or deleted rows would stay on disk. */
-    private static int endOfDue(List<Run> runs, int from, int until, int mergedRuns, int leastRows) {
+    /**
+     * A trace's first runs are due too once a quarter of their rows are retractions, or deleted rows would stay on disk. So is a run with
+     * all newer ones, once reading past its retracted rows has cost what the merge would, as for the MIN of a queue.
+     */
+    static int endOfDue(List<Run> runs, int from, int until, int mergedRuns, int leastRows) {
         long retractions = 0;
         int end = from;
         long sum = 0;
@@ -81,7 +86,9 @@ final class MergePolicy {
             sum += rows;
             largest = Math.max(largest, rows);
             retractions += from == 0 && count > 1 ? runs.get(count - 1).retractions() : 0;
-            if ((count >= mergedRuns && 2 * largest <= sum) || 4 * retractions >= sum) {
+            boolean wasteful =
+                    count > 1 && from + count == until && runs.get(from).wastedReads() >= READS_PER_MERGED_ROW * sum;
+            if (wasteful || (count >= mergedRuns && 2 * largest <= sum) || 4 * retractions >= sum) {
                 end = from + count;
             }
         }

@@ -17,7 +17,8 @@ final class MappedFile {
     /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
     private static final int COLD_CALLS = 16;
 
-    private static final int STRIDE = Integer.getInteger("ts", 1024);
+    /** Touching every cache line was no faster. */
+    private static final int STRIDE = 1024;
 
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
@@ -78,14 +79,17 @@ final class MappedFile {
     }
 
     private void fetch(long[] offsets, int[] lengths, int count) {
+        long start = System.nanoTime();
         boolean cold = coldCalls > 0;
         for (int block = 0; cold && block < count; block++) {
             ReadAhead.request(bytes.address() + offsets[block], lengths[block]);
         }
-        long start = System.nanoTime();
+
         touch(offsets, lengths, count);
-        if (cold || System.nanoTime() - start > SLOW_NANOS) {
-            coldCalls = cold ? coldCalls - 1 : COLD_CALLS;
+        if (System.nanoTime() - start > SLOW_NANOS) {
+            coldCalls = COLD_CALLS;
+        } else if (cold) {
+            coldCalls--;
         }
     }
 

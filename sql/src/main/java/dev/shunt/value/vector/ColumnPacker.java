@@ -130,7 +130,15 @@ public final class ColumnPacker {
         PackedIntegers.write(scratch, 0, until - from, out);
     }
 
+    /** After a sort, neighbouring rows' texts lie far apart. In this short loop their cache misses overlap. */
+    private void prefetch(Vector.Coded vector, int from, int until) {
+        for (int row = from; row < until; row++) {
+            scratch[row - from] = vector.get(row) instanceof String text && !text.isEmpty() ? text.charAt(0) : 0;
+        }
+    }
+
     private void packValues(Vector.Coded vector, int from, int until, ByteWriter out) {
+        prefetch(vector, from, until);
         out.writeInt(until - from);
         out.skip(Integer.BYTES);
         int start = out.size();

@@ -21,14 +21,21 @@ final class CommonValues {
             pause--;
             return null;
         }
+        int[] codes = values.findAll(vector, rows);
+        if (codes == null && Dictionary.repeats(vector, 0, rows)) {
+            codes = admit(vector, rows);
+        }
+        pause = codes == null ? nextPause : 0;
+        nextPause = codes == null ? Math.min(MOST_PAUSE, 4 * nextPause + 1) : 0;
+        return codes;
+    }
+
+    private int[] admit(Vector.Coded vector, int rows) {
         var own = new Dictionary();
         int[] codes = own.codesOf(vector, 0, rows);
         if (!fits(own, rows)) {
-            pause = nextPause;
-            nextPause = Math.min(MOST_PAUSE, 4 * nextPause + 4);
             return null;
         }
-        nextPause = 0;
         var renumbered = new int[own.size()];
         for (int code = 0; code < renumbered.length; code++) {
             renumbered[code] = values.codeOf(own.get(code));

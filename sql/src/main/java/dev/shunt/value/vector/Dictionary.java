@@ -69,6 +69,11 @@ final class Dictionary {
         return table == null ? -1 : table[slotOf(value)] - 1;
     }
 
+    /** The codes of the first so many rows, or null unless all their values have been looked up before. */
+    int[] findAll(Vector.Coded vector, int rows) {
+        return codesOf(vector, 0, rows, false);
+    }
+
     private int slotOf(Object value) {
         int mask = table.length - 1;
         int slot = (Objects.hashCode(value) * GOLDEN_RATIO) >>> Integer.numberOfLeadingZeros(mask);
@@ -116,7 +121,7 @@ final class Dictionary {
     /** Puts the codes of some rows, given as to {@link VectorBuilder}, into {@code codes} from {@code offset} on. */
     void add(Vector.Coded vector, int[] rows, int from, int until, int[] codes, int offset) {
         Object[] entries = vector.dictionary();
-        boolean repeats = 2 * entries.length <= until - from || entries == source;
+        boolean repeats = 5L * entries.length <= 4L * (until - from) || entries == source;
         for (int index = from; index < until; index++) {
             int code = vector.codes()[rows == null ? index : rows[index]];
             codes[offset + index - from] = repeats ? codeOf(entries, code) : append(entries[code]);
@@ -125,15 +130,26 @@ final class Dictionary {
 
     /** Looks up the values of the rows from one up to another, and gives their codes. */
     int[] codesOf(Vector.Coded vector, int from, int until) {
+        return codesOf(vector, from, until, true);
+    }
+
+    private int[] codesOf(Vector.Coded vector, int from, int until, boolean adding) {
         Object[] entries = vector.dictionary();
         var codes = new int[until - from];
         int[] known = entries.length <= 4 * codes.length ? new int[entries.length] : null;
         for (int row = from; row < until; row++) {
             int old = vector.codes()[row];
-            if (known != null && known[old] == 0) {
-                known[old] = codeOf(entries[old]) + 1;
+            int code = known == null ? -1 : known[old] - 1;
+            if (code < 0) {
+                code = adding ? codeOf(entries[old]) : find(entries[old]);
+                if (code < 0) {
+                    return null;
+                }
+                if (known != null) {
+                    known[old] = code + 1;
+                }
             }
-            codes[row - from] = known == null ? codeOf(entries[old]) : known[old] - 1;
+            codes[row - from] = code;
         }
         return codes;
     }

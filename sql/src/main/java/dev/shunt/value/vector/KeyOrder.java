@@ -26,13 +26,14 @@ public final class KeyOrder {
     }
 
     static int compare(Object left, Vector right, int rightRow) {
+        if (left == null || right.isNull(rightRow)) {
+            return Boolean.compare(left == null, right.isNull(rightRow));
+        }
         Object other = right.get(rightRow);
         if (left instanceof String text && other instanceof String otherText) {
             return text.equals(otherText) ? 0 : Values.compare(text, otherText);
         }
-        if (left == null || other == null) {
-            return Boolean.compare(left == null, other == null);
-        }
+
         var both = new ByteWriter(32);
         KeyCodec.write(both, left);
         int middle = both.size();

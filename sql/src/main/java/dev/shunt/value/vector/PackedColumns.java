@@ -76,23 +76,6 @@ public final class PackedColumns implements SortedColumns {
         return intAt(offset + Integer.BYTES);
     }
 
-    public int sizeInBytes() {
-        return bytes.length;
-    }
-
-    public boolean hasIntegers(int column) {
-        return hasLongs(column, LongForm.INTEGER);
-    }
-
-    public int ceiling(int column, long value) {
-        return ceiling(column, 0, rows(), value);
-    }
-
-    public long least(int column) {
-        open(column);
-        return integers.least();
-    }
-
     private void open(int column) {
         if (column != openColumn) {
             openColumn = column;

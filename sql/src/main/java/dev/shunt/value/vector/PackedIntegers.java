@@ -51,10 +51,6 @@ final class PackedIntegers {
         return start + (int) (((long) count * bits + 7) >>> 3);
     }
 
-    long least() {
-        return least;
-    }
-
     long get(int index) {
         long bit = (long) index * bits;
         return least + stride * ((long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7) & mask);
