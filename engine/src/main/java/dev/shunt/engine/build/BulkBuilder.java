@@ -31,6 +31,7 @@ public final class BulkBuilder {
     final SortedSet<ShardId> led;
     final TaskScheduler scheduler;
     final ShuffleMemory memory;
+final ScanCounts counts = new ScanCounts();
     final WorkContext sharedByScans;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
@@ -39,7 +40,7 @@ public final class BulkBuilder {
     private final Map<Scanner, AtomicLong> allowances = new ConcurrentHashMap<>();
 
     private final AtomicReference<CompletableFuture<Void>> news = new AtomicReference<>(new CompletableFuture<>());
-    private Map<Integer, Long> rowsScannedByFill = new TreeMap<>();
+    
 
     /** Messages that a peer has sent in an epoch that has not begun here. */
     private final List<Runnable> early = new ArrayList<>();
@@ -113,7 +114,7 @@ public final class BulkBuilder {
                 snapshots.get(plan.backfills.getFirst().backfill.id());
         ScanPoint start = snapshot.saved().points().get(plan.passNumbers.getFirst());
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
-        plan.backfills.forEach(backfill -> backfill.count(plan.fills, new ScanCount(start.rowsRead(), 0)));
+        counts.add(plan, new ScanCount(start.rowsRead(), 0));
         scheduler.add(new ScanTask(this, new ScanPieces(plan, shard, snapshot, start, this), 0));
     }
 
@@ -174,16 +175,10 @@ public final class BulkBuilder {
         return allowances.computeIfAbsent(new Scanner(migration, shard), _ -> new AtomicLong());
     }
 
-    synchronized void scanned(Set<Integer> fills, long rows) {
-        fills.forEach(fill -> rowsScannedByFill.merge(fill, rows, Long::sum));
-    }
-
-    /** Since the last call. */
-    public synchronized Map<Integer, Long> takeRowsScanned() {
-        Map<Integer, Long> scanned = rowsScannedByFill;
-        rowsScannedByFill = new TreeMap<>();
-        return scanned;
-    }
+    /** Since the last call, which was at the end of the last epoch. */
+public Map<Integer, Long> takeRowsScanned() {
+return counts.report(running.keySet().stream().map(BackfillId::store).collect(Collectors.toSet()));
+}
 
     /** Has the largest piles of chunks sorted, until the rest fit into their share of the heap. */
     void relieve() {
@@ -239,7 +234,7 @@ public final class BulkBuilder {
     public BuildStatus status(SortedSet<BackfillId> done) {
         var computed = new TreeSet<BackfillId>();
         var endedRanges = new TreeSet<BackfillId>();
-        var scans = new TreeMap<ScanId, ScanCount>();
+        
         boolean failed = false;
         for (RunningBackfill each : running.values()) {
             if (each.failure().isPresent()) {
@@ -250,9 +245,9 @@ public final class BulkBuilder {
             if (each.hasEndedRange()) {
                 endedRanges.add(each.backfill.id());
             }
-            scans.putAll(each.counts());
+            
         }
-        return new BuildStatus(computed, done, endedRanges, !running.isEmpty(), failed, scans);
+        return new BuildStatus(computed, done, endedRanges, !running.isEmpty(), failed, counts.reported());
     }
 
     /** Completes once no task reads a snapshot any more. */

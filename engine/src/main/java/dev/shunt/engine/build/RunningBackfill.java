@@ -36,7 +36,7 @@ final class RunningBackfill {
     private final long firstEpoch;
     private final ShuffleLinks links;
     private final Map<Integer, BuiltShard> shards = new ConcurrentSkipListMap<>();
-    private final Map<ScanId, ScanCount> counts = new TreeMap<>();
+    
 
     // What a change under the lock has made due. It is done once the lock is free.
     private final List<BuildTask> dueTasks = new ArrayList<>();
@@ -110,13 +110,7 @@ final class RunningBackfill {
         });
     }
 
-    synchronized void count(Set<Integer> fills, ScanCount more) {
-        fills.forEach(fill -> counts.merge(new ScanId(backfill.id().store(), fill), more, ScanCount::plus));
-    }
-
-    synchronized Map<ScanId, ScanCount> counts() {
-        return new TreeMap<>(counts);
-    }
+    
 
     /** {@code byShard} has null for a shard that gets nothing. */
     void shuffle(ScanRange range, int part, long piece, WeightedBatch[] byShard) {

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** One shard's way through one pass. It hands out pieces in the order of their keys, to one task at a time, and any number run at once. */
 final class ScanPieces {
     /** @param rows about how many it has at most */
-    private record Piece(PositionRange keys, long rows) {}
+    record Piece(PositionRange keys, long rows) {}
 
     final ScanPlan plan;
     final int shard;
@@ -36,14 +36,19 @@ final class ScanPieces {
     }
 
     /** The next piece, of about so many rows. Null if an earlier generation has left none. */
-    PositionRange take(long size, WorkContext work) {
+    Piece take(long size, WorkContext work) {
         if (pieces.isEmpty()) {
             return null;
         }
         rows = rows == null ? PassRows.open(plan, shard, snapshot, resumes, resources.bufferBytes(), shared) : rows;
         cutFirst(work.sizes().bufferRows(), work);
         cutFirst(size, work);
-        return pieces.removeFirst().keys;
+        Piece piece = pieces.removeFirst();
+        while (!pieces.isEmpty() && piece.rows + pieces.getFirst().rows <= size) {
+            Piece more = pieces.removeFirst();
+            piece = new Piece(more.keys.from(piece.keys.start()), piece.rows + more.rows);
+        }
+        return piece;
     }
 
     private void cutFirst(long size, WorkContext work) {
@@ -59,8 +64,8 @@ final class ScanPieces {
         return pieces.isEmpty() ? null : pieces.getFirst().keys.start();
     }
 
-    BatchCursor read(PositionRange piece, WorkContext work) {
-        return piece == null ? () -> null : rows.read(piece, work);
+    BatchCursor read(Piece piece, WorkContext work) {
+        return piece == null ? () -> null : rows.read(piece.keys, work);
     }
 
     void retain() {

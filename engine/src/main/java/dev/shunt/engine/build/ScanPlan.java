@@ -36,6 +36,7 @@ final class ScanPlan {
     final List<Reader> readers = new ArrayList<>();
     final Set<Integer> fills = new TreeSet<>();
     final ScannedSource source;
+final PieceSize pieceSize;
 
     ScanPlan(Backfill.Pass pass, List<RunningBackfill> backfills, Program program) {
         this.pass = pass;
@@ -43,7 +44,8 @@ final class ScanPlan {
         passNumbers = backfills.stream()
                 .map(running -> running.backfill.passes().indexOf(pass))
                 .toList();
-        var compiler = new VectorCompiler();
+        pieceSize = new PieceSize(program.sizes().bufferRows());
+var compiler = new VectorCompiler();
         backfills.forEach(running -> addReaders(running, compiler));
         var columns = new BitSet();
         readers.forEach(reader -> columns.or(reader.flow.columns()));
@@ -68,7 +70,12 @@ final class ScanPlan {
         }
     }
 
-    /** What each row that is read counts for in a {@link ScanGrant}. */
+    /** The backfills count it under these. */
+List<ScanId> ids() {
+return backfills.stream().flatMap(running -> fills.stream().map(fill -> new ScanId(running.backfill.id().store(), fill))).toList();
+}
+
+/** What each row that is read counts for in a {@link ScanGrant}. */
     long price() {
         return readers.size();
     }

@@ -36,14 +36,17 @@ final class ScanTask implements BuildTask {
     private final List<ScanRange> ranges = new ArrayList<>();
 
     private List<ShuffleWriter> writers;
-    private BatchCursor rows;
+    private ScanPieces.Piece piece;
+private BatchCursor rows;
+private boolean isLast;
     private boolean owesNextTask;
     private int rowsAtOnce;
 
     /** The backfill whose expressions are running, unless they are those of the source. */
     private RunningBackfill evaluating;
 
-    private long rowsGiven;
+    private long nanos;
+private long rowsGiven;
     private long rowsCharged;
     private long rowsReported;
 
@@ -90,39 +93,46 @@ final class ScanTask implements BuildTask {
         if (rows == null) {
             takePiece();
         }
-        for (int count = 0; count < BATCHES_IN_A_STEP && claimStep(); count++) {
-            guard.releaseResults();
-            WeightedBatch batch = rows.next();
-            Supervision.nextRow();
-            if (batch != null && batch.size() > 0) {
-                rowsGiven += batch.size();
-                feed(batch.asBatch(), plan.readers);
-            }
-            charge();
-            if (batch == null) {
-                end();
-                return false;
-            }
+        long startedAt = limit.meter().processorNanos();
+        boolean more = true;
+        for (int count = 0; more && count < BATCHES_IN_A_STEP && claimStep(); count++) {
+            more = takeBatch();
         }
-        report();
-        return true;
+        nanos += limit.meter().processorNanos() - startedAt;
+        builder.counts.add(plan, new ScanCount(0, rowsRead() - rowsReported));
+        rowsReported = rowsRead();
+        if (!more) {
+            end();
+        }
+        return more;
+    }
+
+    private boolean takeBatch() {
+        guard.releaseResults();
+        WeightedBatch batch = rows.next();
+        Supervision.nextRow();
+        if (batch != null && batch.size() > 0) {
+            rowsGiven += batch.size();
+            feed(batch.asBatch(), plan.readers);
+        }
+        charge();
+        return batch != null;
     }
 
     private void takePiece() {
         long allowed = Math.max(1, allowance.get() / plan.price());
-        int usual = work.sizes().bufferRows();
-        PositionRange piece = scan.take(Math.min(usual, allowed), work);
+        piece = scan.take(plan.pieceSize.next(allowed), work);
         byte[] next = scan.position();
         for (int index = 0; index < plan.backfills.size(); index++) {
             ranges.add(plan.backfills.get(index).pieceBegan(scan.shard, plan.passNumbers.get(index), next));
         }
-        owesNextTask = next != null;
-        // Pieces that shared a small allowance would all end late, and no range before them.
-        if (allowed >= 4L * usual) {
+        isLast = next == null;
+owesNextTask = !isLast;
+if (plan.pieceSize.allowsSeveralAtOnce(allowed)) {
             addNextTask();
         }
         var capacity = new ShuffleWriter.Capacity(
-                builder.leaders.size(), 2 * usual, builder.resources.bufferBytes() / plan.targets.size());
+                builder.leaders.size(), 2 * work.sizes().bufferRows(), builder.resources.bufferBytes() / plan.targets.size());
         writers =
                 plan.targets.stream().map(target -> writerOf(target, capacity)).toList();
         rows = scan.read(piece, work);
@@ -142,15 +152,15 @@ final class ScanTask implements BuildTask {
     }
 
     private void end() {
-        writers.forEach(ShuffleWriter::flush);
-        report();
+        if (!isLast) {
+plan.pieceSize.measured(piece.rows(), nanos, rowsCharged);
+}
+addNextTask();
+writers.forEach(ShuffleWriter::flush);
         for (int index = 0; index < plan.backfills.size(); index++) {
             plan.backfills
                     .get(index)
-                    .pieceEnded(ranges.get(index), scan.shard, plan.passNumbers.get(index), rowsRead());
-        }
-        addNextTask();
-    }
+                    .pieceEnded(ranges.get(index), scan.shard, plan.passNumbers.get(index), rowsRead()); } }
 
     /** In parts, if the values that are made of the rows are long. A part lets go of its values before the next. */
     private void feed(Batch batch, List<ScanPlan.Reader> readers) {
@@ -201,12 +211,7 @@ final class ScanTask implements BuildTask {
         rowsCharged = due;
     }
 
-    private void report() {
-        var read = new ScanCount(0, rowsRead() - rowsReported);
-        rowsReported += read.read();
-        plan.backfills.forEach(backfill -> backfill.count(plan.fills, read));
-        builder.scanned(plan.fills, read.read());
-    }
+    
 
     @Override
     public void close() {

@@ -30,9 +30,8 @@ final class ShuffleWriter {
 
     void add(WeightedBatch rows) {
         if (rows.size() > 0 && !target.backfill().hasEnded()) {
-            pieces.add(rows);
-            rowCount += rows.size();
-            bytes += rows.heapBytes();
+            WeightedBatch own = Chunk.standingAlone(rows);
+pieces.add(own); rowCount += own.size(); bytes += own.heapBytes();
             if (rowCount >= capacity.rows || bytes >= capacity.bytes) {
                 flush();
             }

@@ -1,0 +1,42 @@
+package dev.shunt.engine.build;
+
+/**
+ * How many stored rows the next piece of a pass should have. No range can be saved before its pieces have ended, so those must be
+ * short even if rows are slow to compute, fan out, or may be read only a few at a time. Safe from any thread.
+ */
+final class PieceSize {
+    private static final int FIRST_ROWS = 2_048;
+    private static final double NANOS_OF_A_PIECE = 150e6;
+
+    /** What is assumed before anything is known. */
+    private static final int FIRST_FAN_OUT = 8;
+
+    private record Cost(double nanosEach, double chargeEach) {}
+
+    private final long mostRows;
+    private volatile Cost last;
+
+    PieceSize(long mostRows) {
+        this.mostRows = mostRows;
+    }
+
+    /** @param allowed how many rows the scan may still be charged for */
+    long next(long allowed) {
+        Cost cost = last;
+        double rows = cost == null
+                ? Math.min(FIRST_ROWS, (double) allowed / FIRST_FAN_OUT)
+                : Math.min(NANOS_OF_A_PIECE / cost.nanosEach, allowed / cost.chargeEach / 2);
+        return Math.clamp((long) rows, 1, mostRows);
+    }
+
+    /** Pieces that shared a small allowance would all end late. */
+    boolean allowsSeveralAtOnce(long allowed) {
+        Cost cost = last;
+        return cost != null && allowed / cost.chargeEach >= 4 * mostRows;
+    }
+
+    /** A piece of about so many stored rows has ended. */
+    void measured(long rows, long nanos, long charged) {
+        last = new Cost(Math.max(1, (double) nanos / rows), Math.max(1, (double) charged / rows));
+    }
+}
