@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +30,7 @@ public final class BulkBuilder {
     final SortedSet<ShardId> led;
     final TaskScheduler scheduler;
     final ShuffleMemory memory;
-final ScanCounts counts = new ScanCounts();
+    final ScanCounts counts = new ScanCounts();
     final WorkContext sharedByScans;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
@@ -40,7 +39,6 @@ final ScanCounts counts = new ScanCounts();
     private final Map<Scanner, AtomicLong> allowances = new ConcurrentHashMap<>();
 
     private final AtomicReference<CompletableFuture<Void>> news = new AtomicReference<>(new CompletableFuture<>());
-    
 
     /** Messages that a peer has sent in an epoch that has not begun here. */
     private final List<Runnable> early = new ArrayList<>();
@@ -176,9 +174,9 @@ final ScanCounts counts = new ScanCounts();
     }
 
     /** Since the last call, which was at the end of the last epoch. */
-public Map<Integer, Long> takeRowsScanned() {
-return counts.report(running.keySet().stream().map(BackfillId::store).collect(Collectors.toSet()));
-}
+    public Map<Integer, Long> takeRowsScanned() {
+        return counts.report(running.keySet().stream().map(BackfillId::store).collect(Collectors.toSet()));
+    }
 
     /** Has the largest piles of chunks sorted, until the rest fit into their share of the heap. */
     void relieve() {
@@ -232,20 +230,25 @@ return counts.report(running.keySet().stream().map(BackfillId::store).collect(Co
 
     /** {@code done} is what the shards know of the attached backfills. */
     public BuildStatus status(SortedSet<BackfillId> done) {
+        List<RunningBackfill> all = List.copyOf(running.values());
         var computed = new TreeSet<BackfillId>();
         var endedRanges = new TreeSet<BackfillId>();
-        
+
+        // Those that may share a pass are saved together, or a failover would cost one of them what the other has kept.
+        Set<RunningBackfill.Start> unsettled = all.stream()
+                .filter(each -> !each.hasEndedRange())
+                .map(RunningBackfill::startedWith)
+                .collect(Collectors.toSet());
         boolean failed = false;
-        for (RunningBackfill each : running.values()) {
+        for (RunningBackfill each : all) {
             if (each.failure().isPresent()) {
                 failed = true;
             } else if (each.isComputed()) {
                 computed.add(each.backfill.id());
             }
-            if (each.hasEndedRange()) {
+            if (!unsettled.contains(each.startedWith())) {
                 endedRanges.add(each.backfill.id());
             }
-            
         }
         return new BuildStatus(computed, done, endedRanges, !running.isEmpty(), failed, counts.reported());
     }

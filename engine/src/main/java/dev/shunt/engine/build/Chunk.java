@@ -1,9 +1,9 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.value.vector.Vectors;
-import dev.shunt.value.vector.Vector;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.function.Supplier;
 
 /**
@@ -19,22 +19,25 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, Supplier<Weig
 
     static Chunk local(long piece, WeightedBatch rows) {
         WeightedBatch own = standingAlone(rows);
-long bytes = own.heapBytes(); return new Chunk(piece, own.size(), bytes, bytes, () -> own); }
-
-/** A selection of rows shares the dictionaries of all that it was taken from, and would keep their values alive uncounted. */
-static WeightedBatch standingAlone(WeightedBatch rows) {
-    Vector[] columns = rows.columns().clone();
-    for (int column = 0; column < columns.length; column++) {
-        if (columns[column] instanceof Vector.Coded(Object[] dictionary, int[] codes) && dictionary.length > 2 * rows.size()) {
-            var values = new Object[rows.size()];
-            for (int row = 0; row < values.length; row++) {
-                values[row] = dictionary[codes[row]];
-            }
-            columns[column] = new Vector.Coded(values, Vectors.ascending(values.length));
-        }
+        long bytes = own.heapBytes();
+        return new Chunk(piece, own.size(), bytes, bytes, () -> own);
     }
-    return new WeightedBatch(columns, rows.weights(), rows.size());
-}
+
+    /** A selection of rows shares the dictionaries of all that it was taken from, and would keep their values alive uncounted. */
+    static WeightedBatch standingAlone(WeightedBatch rows) {
+        Vector[] columns = rows.columns().clone();
+        for (int column = 0; column < columns.length; column++) {
+            if (columns[column] instanceof Vector.Coded(Object[] dictionary, int[] codes)
+                    && dictionary.length > 2 * rows.size()) {
+                var values = new Object[rows.size()];
+                for (int row = 0; row < values.length; row++) {
+                    values[row] = dictionary[codes[row]];
+                }
+                columns[column] = new Vector.Coded(values, Vectors.ascending(values.length));
+            }
+        }
+        return new WeightedBatch(columns, rows.weights(), rows.size());
+    }
 
     static Chunk packed(byte[] bytes) {
         var block = new PackedColumns(bytes);

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -36,7 +35,6 @@ final class RunningBackfill {
     private final long firstEpoch;
     private final ShuffleLinks links;
     private final Map<Integer, BuiltShard> shards = new ConcurrentSkipListMap<>();
-    
 
     // What a change under the lock has made due. It is done once the lock is free.
     private final List<BuildTask> dueTasks = new ArrayList<>();
@@ -109,8 +107,6 @@ final class RunningBackfill {
             range.runningPieces--;
         });
     }
-
-    
 
     /** {@code byShard} has null for a shard that gets nothing. */
     void shuffle(ScanRange range, int part, long piece, WeightedBatch[] byShard) {
@@ -293,6 +289,12 @@ final class RunningBackfill {
 
     synchronized Optional<SavedRanges> save(int shard, SavedRanges before) {
         return Optional.ofNullable(saving).map(range -> shards.get(shard).save(range, range.points.get(shard), before));
+    }
+
+    record Start(int migration, long epoch) {}
+
+    Start startedWith() {
+        return new Start(migration, firstEpoch);
     }
 
     synchronized boolean hasEndedRange() {

@@ -36,7 +36,7 @@ final class ScanPlan {
     final List<Reader> readers = new ArrayList<>();
     final Set<Integer> fills = new TreeSet<>();
     final ScannedSource source;
-final PieceSize pieceSize;
+    final PieceSize pieceSize;
 
     ScanPlan(Backfill.Pass pass, List<RunningBackfill> backfills, Program program) {
         this.pass = pass;
@@ -45,7 +45,7 @@ final PieceSize pieceSize;
                 .map(running -> running.backfill.passes().indexOf(pass))
                 .toList();
         pieceSize = new PieceSize(program.sizes().bufferRows());
-var compiler = new VectorCompiler();
+        var compiler = new VectorCompiler();
         backfills.forEach(running -> addReaders(running, compiler));
         var columns = new BitSet();
         readers.forEach(reader -> columns.or(reader.flow.columns()));
@@ -71,11 +71,14 @@ var compiler = new VectorCompiler();
     }
 
     /** The backfills count it under these. */
-List<ScanId> ids() {
-return backfills.stream().flatMap(running -> fills.stream().map(fill -> new ScanId(running.backfill.id().store(), fill))).toList();
-}
+    List<ScanId> ids() {
+        return backfills.stream()
+                .flatMap(running -> fills.stream()
+                        .map(fill -> new ScanId(running.backfill.id().store(), fill)))
+                .toList();
+    }
 
-/** What each row that is read counts for in a {@link ScanGrant}. */
+    /** What each row that is read counts for in a {@link ScanGrant}. */
     long price() {
         return readers.size();
     }

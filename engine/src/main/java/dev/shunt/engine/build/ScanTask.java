@@ -1,7 +1,6 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
-import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.guard.NodeLimit;
@@ -37,8 +36,8 @@ final class ScanTask implements BuildTask {
 
     private List<ShuffleWriter> writers;
     private ScanPieces.Piece piece;
-private BatchCursor rows;
-private boolean isLast;
+    private BatchCursor rows;
+    private boolean isLast;
     private boolean owesNextTask;
     private int rowsAtOnce;
 
@@ -46,7 +45,7 @@ private boolean isLast;
     private RunningBackfill evaluating;
 
     private long nanos;
-private long rowsGiven;
+    private long rowsGiven;
     private long rowsCharged;
     private long rowsReported;
 
@@ -127,12 +126,14 @@ private long rowsGiven;
             ranges.add(plan.backfills.get(index).pieceBegan(scan.shard, plan.passNumbers.get(index), next));
         }
         isLast = next == null;
-owesNextTask = !isLast;
-if (plan.pieceSize.allowsSeveralAtOnce(allowed)) {
+        owesNextTask = !isLast;
+        if (plan.pieceSize.allowsSeveralAtOnce(allowed)) {
             addNextTask();
         }
         var capacity = new ShuffleWriter.Capacity(
-                builder.leaders.size(), 2 * work.sizes().bufferRows(), builder.resources.bufferBytes() / plan.targets.size());
+                builder.leaders.size(),
+                2 * work.sizes().bufferRows(),
+                builder.resources.bufferBytes() / plan.targets.size());
         writers =
                 plan.targets.stream().map(target -> writerOf(target, capacity)).toList();
         rows = scan.read(piece, work);
@@ -153,14 +154,16 @@ if (plan.pieceSize.allowsSeveralAtOnce(allowed)) {
 
     private void end() {
         if (!isLast) {
-plan.pieceSize.measured(piece.rows(), nanos, rowsCharged);
-}
-addNextTask();
-writers.forEach(ShuffleWriter::flush);
+            plan.pieceSize.measured(piece.rows(), nanos, rowsCharged);
+        }
+        addNextTask();
+        writers.forEach(ShuffleWriter::flush);
         for (int index = 0; index < plan.backfills.size(); index++) {
             plan.backfills
                     .get(index)
-                    .pieceEnded(ranges.get(index), scan.shard, plan.passNumbers.get(index), rowsRead()); } }
+                    .pieceEnded(ranges.get(index), scan.shard, plan.passNumbers.get(index), rowsRead());
+        }
+    }
 
     /** In parts, if the values that are made of the rows are long. A part lets go of its values before the next. */
     private void feed(Batch batch, List<ScanPlan.Reader> readers) {
@@ -210,8 +213,6 @@ writers.forEach(ShuffleWriter::flush);
         allowance.addAndGet((rowsCharged - due) * plan.price());
         rowsCharged = due;
     }
-
-    
 
     @Override
     public void close() {

@@ -31,7 +31,9 @@ final class ShuffleWriter {
     void add(WeightedBatch rows) {
         if (rows.size() > 0 && !target.backfill().hasEnded()) {
             WeightedBatch own = Chunk.standingAlone(rows);
-pieces.add(own); rowCount += own.size(); bytes += own.heapBytes();
+            pieces.add(own);
+            rowCount += own.size();
+            bytes += own.heapBytes();
             if (rowCount >= capacity.rows || bytes >= capacity.bytes) {
                 flush();
             }
