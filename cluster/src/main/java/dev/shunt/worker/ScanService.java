@@ -14,6 +14,7 @@ import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.work.WorkFailure;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -113,7 +114,7 @@ final class ScanService {
                     : Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan)));
             paused = more.isPresent();
             return new Page(rows.bytes(), rows.count(), more);
-        } catch (SqlException | StorageException expected) {
+        } catch (SqlException | StorageException | WorkFailure.DamagedFile | WorkFailure.DiskError expected) {
             throw expected;
         } catch (RuntimeException bug) {
             if (!epochs.has(epoch)) {

@@ -10,7 +10,6 @@ import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
@@ -192,7 +191,11 @@ final class Rig implements AutoCloseable {
     }
 
     long bytes(NodeId node) {
-        return Disk.size(folder(node));
+        return files(node, ".*").stream()
+                .map(Path::toFile)
+                .filter(File::isFile)
+                .mapToLong(File::length)
+                .sum();
     }
 
     /** The node's files whose names match, largest first. */

@@ -18,8 +18,9 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.storage.ReserveReachedException;
-import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
+import dev.shunt.work.WorkFailure;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,19 +32,18 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** What becomes of a migration that meets a full disk, though it was expected to fit. */
 class FullDiskTest {
-    private static final StorageException CANNOT_SAVE =
-            new StorageException("While appending to file: No space left on device");
-    private static final StorageException CANNOT_SPILL =
-            new StorageException("cannot spill", new ReserveReachedException(), false);
+    private static final WorkFailure CANNOT_SAVE =
+            new WorkFailure.DiskError("2.runs", new IOException("No space left on device"));
+    private static final WorkFailure CANNOT_SPILL = new WorkFailure.DiskError("1.runs", new ReserveReachedException());
 
-    static final List<StorageException> SHORTAGES = List.of(CANNOT_SPILL, CANNOT_SAVE);
+    static final List<WorkFailure> SHORTAGES = List.of(CANNOT_SPILL, CANNOT_SAVE);
 
     private final Rehearsal rehearsal = new Rehearsal(1, Setup.steady(), Definition.PLAIN);
     private final SimulatedCluster cluster = rehearsal.cluster;
 
     @ParameterizedTest
     @FieldSource("SHORTAGES")
-    void oneThatFillsTheDiskAgainIsRolledBackAndSaysWhy(StorageException error) {
+    void oneThatFillsTheDiskAgainIsRolledBackAndSaysWhy(WorkFailure error) {
         long generation = cluster.state().generation().number();
         failWhileItFills(error, Integer.MAX_VALUE);
         whenItBegins(() ->
@@ -245,7 +245,7 @@ class FullDiskTest {
     }
 
     /** Ends so many generations, and gives how many are left. */
-    private AtomicInteger failWhileItFills(StorageException error, int times) {
+    private AtomicInteger failWhileItFills(WorkFailure error, int times) {
         var left = new AtomicInteger(times);
         rehearsal.world.watch(new Observer() {
             private long failedGeneration;

@@ -1,8 +1,6 @@
 package dev.shunt.replica.files;
 
-import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -11,12 +9,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** File operations that survive a loss of power once they return. */
 public final class Disk {
-    private static final int BUFFER_BYTES = 128 * 1024;
-
     private Disk() {}
 
     /** Atomically renames a file or folder whose contents are already flushed. */
@@ -44,25 +39,6 @@ public final class Disk {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.sorted().toList();
         }
-    }
-
-    /** Of a file or a whole folder, in which files may come and go meanwhile. */
-    public static long size(Path path) {
-        File[] children = path.toFile().listFiles();
-        return children == null
-                ? path.toFile().length()
-                : Stream.of(children).mapToLong(child -> size(child.toPath())).sum();
-    }
-
-    public static int checksum(Path file) throws IOException {
-        CRC32C checksum = new CRC32C();
-        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-        try (FileChannel channel = FileChannel.open(file)) {
-            while (channel.read(buffer.clear()) >= 0) {
-                checksum.update(buffer.flip());
-            }
-        }
-        return (int) checksum.getValue();
     }
 
     /** Deletes a file or a whole folder, if it is there. Unlike the rest, this is neither atomic nor flushed. */
