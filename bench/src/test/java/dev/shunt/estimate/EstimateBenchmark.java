@@ -164,9 +164,10 @@ final class EstimateBenchmark {
             }
         }
         live = plan;
-        return "%,.0f / %,d | %,.0f / %,d | %,.0f / %,d | %,.0f / %,.0f | %d"
+        return "%,.0f (%,.0f timed) / %,d | %,.0f / %,d | %,.0f / %,d | %,.0f / %,.0f | %d"
                 .formatted(
                         count.steps() / 1e6,
+                        count.total(work -> work.timedSteps) / 1e6,
                         (built - estimated) / 1_000_000,
                         count.total(work -> work.rowsWritten),
                         written.values().stream().mapToLong(rows -> rows).sum(),

@@ -288,7 +288,7 @@ class SetAsideRebuildsTest {
     /** Only a disk that does fill ends it, and writers are not stopped for room that is not there. */
     @Test
     void soDoesOneThatIsNowExpectedToFillADisk() {
-        assertThat(ended(beginAgainWithMoreRows(1e22, false)).phase()).isEqualTo(Phase.DONE);
+        assertThat(ended(beginAgainWithMoreRows(1e25, false)).phase()).isEqualTo(Phase.DONE);
         assertThat(rehearsal.migration().reservedDiskBytes()).isZero();
     }
 

@@ -169,7 +169,7 @@ public final class CostModel {
                 upperSeconds(slowSeconds, epochSeconds, speed),
                 (long) sum(count.fills().values(), fill -> fill.supply().entriesRead()),
                 (long) rowsWritten,
-                footprint.diskBound(slowSeconds, speed.diskDoubt()),
+                footprint.diskBound(Math.min(slowSeconds, 2 * seconds), speed.diskDoubt()),
                 (long) footprint.memoryBound(seconds),
                 upkeep(upkeep, cpuShare + freed, hottestRow()),
                 new Estimate.Basis(share < spare ? 0 : stepsToLearnFrom(stepsPerShard), share, waitSeconds, (long)

@@ -1,7 +1,6 @@
 package dev.shunt.estimate;
 
 import dev.shunt.algebra.JoinKind;
-import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Accumulator;
@@ -16,7 +15,6 @@ import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.LookupSample;
-import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.expression.Expression;
@@ -24,7 +22,6 @@ import dev.shunt.expression.Home;
 import dev.shunt.expression.builtin.SqlArrays;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,8 +32,6 @@ import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
 final class ExpectedContents {
-    private static final double BYTES_OF_A_TOTAL = 1.5;
-
     /** A sample of a join is made up, and cannot show which few rows it lacks. */
     private static final double LEAST_UNCANCELLED_ACROSS_SOURCES = 0.02;
 
@@ -252,33 +247,6 @@ final class ExpectedContents {
                     ? count
                     : Writes.met(count, givenBy(input).size(), shards);
         });
-    }
-
-    /** Of a row that an input adds to a store's runs. The inputs of groups share theirs, so it has the totals of all that are added. */
-    double packedRowBytes(Store store, StoreInput input) {
-        List<Expression> columns = input.flow().columns();
-        var packed = new ArrayList<Expression>();
-        for (int column = 0; column < columns.size(); column++) {
-            if (Home.keyOf(columns.get(column)).isEmpty()) {
-                packed.add(new Expression.Column(column, columns.get(column).type()));
-            }
-        }
-        if (store instanceof Store.Ranking ranking) {
-            packed.addAll(SortKey.values(ranking.order()));
-        }
-        Sample given = givenBy(input).thinnedTo(PackedSize.ROWS_OF_A_BLOCK).select(packed);
-        double keyCount = keysAmong(store, input);
-        if (!(store instanceof Store.Groups)) {
-            return PackedSize.ofRow(given, given.size(), keyCount, shards);
-        }
-        long accumulators = scope.added().get(store.id()).stream()
-                .flatMap(each -> each.accumulators().stream())
-                .distinct()
-                .count();
-        double growth = Math.log(Math.max(1, given.size() / Math.max(1, keyCount))) / Math.log(1 << Byte.SIZE);
-        return PackedSize.ofRow(given, keyCount, keyCount, shards)
-                + accumulators * growth
-                + BYTES_OF_A_TOTAL * (accumulators - input.accumulators().size());
     }
 
     /** The rows that a store starts with. */

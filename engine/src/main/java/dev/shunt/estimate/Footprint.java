@@ -29,10 +29,10 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     private static final double MARGIN_OF_DOUBT = 1.25;
 
     /** A changed row is retracted and inserted, in a small run that is then merged. */
-    private static final double COPIES_OF_A_CHANGE = 3;
+    private static final double COPIES_OF_A_CHANGE = 2;
 
     /** A smaller store may owe its rows to the writes that are yet to come. */
-    private static final double LEAST_ROWS = 10_000;
+    private static final double LEAST_ROWS = 1_000;
 
     /** How many times larger rows are while they are sorted than when they are packed. */
     private static final double UNPACKING = 10;

@@ -52,7 +52,7 @@ final class WorkCount {
         double steps() {
             return Steps.FILTER
                     + expressionSteps
-                    + writes.aggregated() * sharers * Steps.feed(columns())
+                    + writes.aggregated() * Steps.feed(columns())
                     + writes.shuffled() * Steps.shuffle(columns())
                     + writes.stored() * Steps.pack(columns());
         }
@@ -248,10 +248,11 @@ final class WorkCount {
         ExpectedContents.Supply supply = contents.of(input.flow().source());
         double rows = Math.max(1, supply.rows().size());
 
-        Writes writes = Writes.of(store, input, contents, observed.shape().shardCount());
+        Writes writes =
+                Writes.of(store, input, sharers, contents, observed.shape().shardCount());
         double computing =
                 expressions.perRow(store, input, passesOver(input.flow().source()));
-        return new InputWork(input, store.id(), supply, computing, writes.dividedBy(rows * sharers), sharers);
+        return new InputWork(input, store.id(), supply, computing, writes.dividedBy(rows), sharers);
     }
 
     /** @param uncancelled the part of a fill's rows that no other fill of the store retracts */
@@ -285,12 +286,17 @@ final class WorkCount {
                 .max()
                 .orElse(0);
         work.stage = Math.max(work.stage, fill.isPresent() || above > 0 ? above + 1 : 0);
+        chargeRuns(edge, work, migrated, uncancelled);
+    }
 
+    private void chargeRuns(InputWork edge, StoreWork work, ChangedRows migrated, double uncancelled) {
+        OptionalInt fill = edge.input.fill();
+        double rows = migrated.rows() * (fill.isPresent() ? 1 : ROWS_OF_A_CHANGE);
         double keysOfEach = fill.isPresent() ? uncancelled * edge.writes.keys() : keysOfEach(edge, migrated.rows());
         double stored =
                 edge.writes.keys() == 0 ? 0 : migrated.rows() * keysOfEach * edge.writes.stored() / edge.writes.keys();
-        double rowBytes = contents.packedRowBytes(scope.store(edge.target), edge.input);
-        work.rowBytes += rowBytes / edge.sharers;
+        double rowBytes = edge.writes.rowBytes();
+        work.rowBytes = Math.max(work.rowBytes, rowBytes);
         work.steps += rows * edge.writes.shuffled() * Steps.text(edge.columns(), rowBytes);
         work.rowsWritten += stored == 0 ? 0 : stored * edge.writes.reported() / edge.writes.stored();
         work.storedBytes += stored
@@ -355,7 +361,7 @@ final class WorkCount {
 
     /** A few changed rows fall into a group each. The more there are, the more of them share one. */
     private double keysOfEach(InputWork edge, double changedRows) {
-        double passing = edge.writes.aggregated() * edge.sharers();
+        double passing = edge.writes.aggregated();
         double groups = edge.writes.keys() * edge.sharers() * edge.sourceRows();
         if (!(scope.store(edge.target) instanceof Store.Groups) || changedRows * passing * groups == 0) {
             return edge.writes.keys();

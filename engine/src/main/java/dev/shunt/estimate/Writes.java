@@ -1,15 +1,18 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Home;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What one input makes of its source's rows.
@@ -20,26 +23,57 @@ import java.util.List;
  * @param reported those of its largest part, which the engine reports as written
  * @param keys the store's rows that these are part of
  * @param ofAChange what the same rows write if they come as changes, a few in each epoch
+ * @param rowBytes what a stored row takes in a file
  */
-record Writes(double aggregated, double shuffled, double stored, double reported, double keys, double ofAChange) {
+record Writes(
+        double aggregated,
+        double shuffled,
+        double stored,
+        double reported,
+        double keys,
+        double ofAChange,
+        double rowBytes) {
     /** About how many rows a shard feeds in an epoch. */
     private static final double ROWS_OF_AN_EPOCH = 100_000;
 
     /** A scan adds up this many rows at a time before it sends them. */
     private static final double ROWS_ADDED_UP = 65_536;
 
-    /** For all the rows of the input's source. */
-    static Writes of(Store.Derived store, StoreInput input, ExpectedContents contents, int shards) {
+    /** For each total that another input gives. */
+    private static final double BYTES_OF_A_TOTAL = 1.5;
+
+    /** The rows of one trace of groups, and how many are fed to it. */
+    private record Part(double rows, double fed, double rowBytes) {}
+
+    /**
+     * For all the rows of the input's source.
+     *
+     * @param sharers how many inputs add to the same totals of the same groups, so that each pays a part
+     */
+    static Writes of(Store.Derived store, StoreInput input, long sharers, ExpectedContents contents, int shards) {
         Sample given = contents.givenBy(input);
         if (!(store instanceof Store.Groups groups)) {
             double rows = given.size();
-            return new Writes(rows, rows, rows, rows, rows, rows);
+            var columns = new ArrayList<>(columns(
+                    input,
+                    IntStream.range(0, input.flow().columns().size()).boxed().toList()));
+            if (store instanceof Store.Ranking ranking) {
+                columns.addAll(SortKey.values(ranking.order()));
+            }
+            return new Writes(
+                    rows,
+                    rows,
+                    rows,
+                    rows,
+                    rows,
+                    rows,
+                    PackedSize.ofRow(given, columns, rows, contents.keysAmong(store, input), shards));
         }
         Sample fed = new Sample(given.rows().stream()
                 .filter(row -> addsAnything(row, groups.keyWidth()))
                 .toList());
         if (fed.rows().isEmpty()) {
-            return new Writes(0, 0, 0, 0, 0, 0);
+            return new Writes(0, 0, 0, 0, 0, 0, 0);
         }
         // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
         double held = contents.heldRows(store.id());
@@ -51,19 +85,32 @@ record Writes(double aggregated, double shuffled, double stored, double reported
 
         double sourceRows =
                 Math.max(1, contents.of(input.flow().source()).rows().size());
-        List<Double> parts = rowsOfParts(groups, input, fed, count);
         double buffers = Math.max(shards, sourceRows / ROWS_ADDED_UP);
-        double stored = parts.stream().mapToDouble(rows -> rows).sum();
-        double shuffled = parts.stream()
-                .mapToDouble(rows -> met(rows, fed.size(), buffers))
-                .sum();
+        double stored = 0;
+        double shuffled = 0;
+        double bytes = 0;
+        double largest = count;
+        for (Part part : parts(groups, input, fed, count, sharers, shards)) {
+            stored += part.rows;
+            shuffled += met(part.rows, part.fed, buffers);
+            bytes += part.rows * part.rowBytes;
+            largest = Math.max(largest, part.rows);
+        }
+        double rowBytes = stored == 0 ? 0 : bytes / stored;
         if (retractsOrigin(groups, input)) {
             // These meet the groups that are computed again, and can only cancel their rows. How many is not known.
-            return new Writes(fed.size(), shuffled, 0, 0, 0, 0);
+            return new Writes(fed.size(), shuffled, 0, 0, 0, 0, rowBytes);
         }
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
         double changed = Math.min(met(count, fed.size(), epochs), new KeyCounts(fed, groups.keyColumns()).keysOfRuns());
-        return new Writes(fed.size(), shuffled, stored, Collections.max(parts), count, Math.max(stored, changed));
+        return new Writes(
+                fed.size(),
+                shuffled,
+                stored,
+                largest / sharers,
+                count / sharers,
+                Math.max(stored, changed / sharers),
+                rowBytes);
     }
 
     private static boolean retractsOrigin(Store.Groups groups, StoreInput input) {
@@ -80,25 +127,53 @@ record Writes(double aggregated, double shuffled, double stored, double reported
 
     Writes dividedBy(double rows) {
         return new Writes(
-                aggregated / rows, shuffled / rows, stored / rows, reported / rows, keys / rows, ofAChange / rows);
+                aggregated / rows,
+                shuffled / rows,
+                stored / rows,
+                reported / rows,
+                keys / rows,
+                ofAChange / rows,
+                rowBytes);
     }
 
     /** The totals have a row for each group, and a MINIMUM or MAXIMUM one for each of its values. */
-    private static List<Double> rowsOfParts(Store.Groups groups, StoreInput input, Sample fed, double count) {
-        var parts = new ArrayList<Double>();
+    private static List<Part> parts(
+            Store.Groups groups, StoreInput input, Sample fed, double count, long sharers, int shards) {
+        var parts = new ArrayList<Part>();
+        var totals = new ArrayList<>(groups.keyColumns());
         for (Accumulator accumulator : groups.accumulators()) {
-            int column = input.accumulators().indexOf(accumulator.id());
-            if (column >= 0 && accumulator.kind().isExtreme()) {
-                parts.add(Math.max(
-                        count,
-                        new KeyCounts(fed, Lists.concatenate(groups.keyColumns(), List.of(groups.keyWidth() + column)))
-                                .distinct()));
+            int column = groups.keyWidth() + input.accumulators().indexOf(accumulator.id());
+            if (column >= groups.keyWidth() && accumulator.kind().isExtreme()) {
+                var values = new Sample(fed.rows().stream()
+                        .filter(row -> row.values()[column] != null)
+                        .toList());
+                List<Integer> own = Lists.concatenate(groups.keyColumns(), List.of(column));
+                double rows = Math.max(Math.min(count, values.size()), new KeyCounts(values, own).distinct());
+                parts.add(new Part(
+                        rows, values.size(), PackedSize.ofRow(values, columns(input, own), rows, count, shards)));
+            } else if (column >= groups.keyWidth()) {
+                totals.add(column);
             }
         }
-        if (parts.size() < input.accumulators().size()) {
-            parts.add(count);
+        if (totals.size() > groups.keyWidth()) {
+            // A total has more digits than its amounts.
+            double growth = Math.log(Math.max(1, fed.size() / count)) / Math.log(1 << Byte.SIZE);
+            double rowBytes = PackedSize.ofRow(fed, columns(input, totals), count, count, shards)
+                    + (totals.size() - groups.keyWidth()) * growth
+                    + (sharers - 1) * (BYTES_OF_A_TOTAL + growth);
+            parts.add(new Part(count / sharers, fed.size() / sharers, rowBytes));
         }
         return parts;
+    }
+
+    /** Those of a fed row that take room. A home is the same for all of a shard's rows. */
+    private static List<Expression> columns(StoreInput input, List<Integer> wanted) {
+        List<Expression> fed = input.flow().columns();
+        return wanted.stream()
+                .filter(column -> Home.keyOf(fed.get(column)).isEmpty())
+                .<Expression>map(
+                        column -> new Expression.Column(column, fed.get(column).type()))
+                .toList();
     }
 
     private static boolean addsAnything(Sample.Row row, int keyWidth) {

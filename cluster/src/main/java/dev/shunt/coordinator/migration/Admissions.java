@@ -330,7 +330,7 @@ public final class Admissions {
     private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
             Journal journal, PlanRequest request, PlannedChange planned, Ruling patching) {
         Estimate patches = patching.forecast.estimate();
-        if (patching.secondsLostToPatches < SECONDS_WORTH_A_SECOND_PLAN) {
+        if (patching.secondsLostToPatches < SECONDS_WORTH_A_SECOND_PLAN + patches.seconds() / 5) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));

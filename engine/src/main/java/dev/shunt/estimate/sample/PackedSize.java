@@ -1,5 +1,6 @@
 package dev.shunt.estimate.sample;
 
+import dev.shunt.expression.Expression;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.ColumnPacker;
@@ -11,7 +12,7 @@ import java.util.LongSummaryStatistics;
 
 /** Finds what a row takes in a run's file, by packing some sampled rows as a block. */
 public final class PackedSize {
-    public static final int ROWS_OF_A_BLOCK = 128;
+    private static final int ROWS_OF_A_BLOCK = 128;
 
     /** For each row: a key's bits in the Bloom filter, and its part of a block's entry in the index. */
     private static final double FILTER_BYTES = 1.25;
@@ -23,8 +24,8 @@ public final class PackedSize {
     /**
      * @param rows how many are stored in all, with {@code keys} keys, sorted by the first column on each of so many {@code shards}
      */
-    public static double ofRow(Sample sample, double rows, double keys, int shards) {
-        List<Sample.Row> some = sample.rows();
+    public static double ofRow(Sample sample, List<Expression> stored, double rows, double keys, int shards) {
+        List<Sample.Row> some = sample.thinnedTo(ROWS_OF_A_BLOCK).select(stored).rows();
         if (some.isEmpty()) {
             return 0;
         }

@@ -160,7 +160,7 @@ public record Sample(List<Row> rows) {
     }
 
     /** At most so many of the rows, evenly spread, which stand for as many as all did. */
-    public Sample thinnedTo(int count) {
+    Sample thinnedTo(int count) {
         if (rows.size() <= count) {
             return this;
         }
