@@ -41,7 +41,7 @@ class OutpacedTest implements Observer {
     private final Rehearsal rehearsal = new Rehearsal(
             1,
             Setup.steady()
-                    .withOrders(600)
+                    .withOrders(750)
                     .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000))
                     .with(new Limits(100_000, 2_000, 1)),
             Definition.PLAIN);

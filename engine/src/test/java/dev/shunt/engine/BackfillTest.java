@@ -167,10 +167,10 @@ class BackfillTest {
     void backfillsOnOneSourceShareTheirScanAndPayForItTogether() {
         Dataflow transition = dataflow(FACTS, SUMS, byGroup(4, FACTS));
         load(100);
-        rig.epoch(transition, List.of(), 200);
+        rig.epoch(transition, List.of(), 198);
         rig.finishComputing();
         assertThat(rig.status().computed()).as("a row counts for each input").isEmpty();
-        rig.epoch(transition, List.of(), 1);
+        rig.epoch(transition, List.of(), 3);
         rig.finishComputing();
         assertThat(rig.status().computed()).as("and is read for both at once").hasSize(2);
         assertThat(rig.fill(transition, 1).rowsWrittenByStore()).isEqualTo(Map.of(3, 3L, 4, 100L));

@@ -94,7 +94,7 @@ final class ScanTask implements BuildTask {
         }
         long startedAt = limit.meter().processorNanos();
         boolean more = true;
-        for (int count = 0; more && count < BATCHES_IN_A_STEP && claimStep(); count++) {
+        for (int count = 0; more && count < BATCHES_IN_A_STEP && mayGoOn(); count++) {
             more = takeBatch();
         }
         nanos += limit.meter().processorNanos() - startedAt;
@@ -104,6 +104,11 @@ final class ScanTask implements BuildTask {
             end();
         }
         return more;
+    }
+
+    /** With nothing left and no debt, the piece has often only its end to find, which should not wait for the next grant. */
+    private boolean mayGoOn() {
+        return allowance.get() >= 0 && builder.memory.allowsScans();
     }
 
     private boolean takeBatch() {
