@@ -24,6 +24,9 @@ final class HeapRun extends Run {
     /** Made at the first lookup. */
     private volatile BloomFilter filter;
 
+    /** For the low bits of a key's hash, the first row that has them. It is made only for keys that are slow to compare. */
+    private volatile int[] rowOfHash;
+
     HeapRun(BatchShape shape, WeightedBatch rows, Sizes sizes) {
         this.shape = shape;
         this.sizes = sizes;
@@ -113,6 +116,23 @@ final class HeapRun extends Run {
     @Override
     boolean mayGoOn(int block, Keys keys, int key) {
         return false;
+    }
+
+    @Override
+    int likelyRow(Keys keys, int key) {
+        if (keys.width() != shape.keyWidth()) {
+            return -1;
+        }
+        int[] table = rowOfHash;
+        if (table == null) {
+            long[] hashes = KeyHashes.of(shape.order(), shape.keyWidth(), batch);
+            table = new int[4 * Integer.highestOneBit(hashes.length)];
+            for (int row = hashes.length - 1; row >= 0; row--) {
+                table[(int) hashes[row] & (table.length - 1)] = row;
+            }
+            rowOfHash = table;
+        }
+        return table[(int) keys.hashes(shape.keyWidth())[key] & (table.length - 1)];
     }
 
     @Override

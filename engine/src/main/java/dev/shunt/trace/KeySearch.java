@@ -21,6 +21,7 @@ final class KeySearch {
 
     private final boolean unique;
     private final ByteWriter scratch;
+    private Run run;
     private SortedColumns block;
     private int rows;
     private int partsOfLongs;
@@ -44,6 +45,7 @@ final class KeySearch {
     }
 
     void enter(RunBlock next) {
+        run = next.run();
         block = next.columns();
         rows = next.rows();
         end = 0;
@@ -58,6 +60,11 @@ final class KeySearch {
 
     /** The first row that is not less than a key, which must be above the last one that was looked for in this block. */
     int find(int key) {
+        int guess = partsOfLongs < values.length ? run.likelyRow(keys, key) : -1;
+        if (guess >= end && compare(guess, key, 0) == 0) {
+            end = unique ? guess + 1 : firstAtLeast(1, guess + 1, rows, key, 0);
+            return guess;
+        }
         int from = end;
         int until = rows;
         int part = 0;

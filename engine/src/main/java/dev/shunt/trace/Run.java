@@ -62,6 +62,11 @@ public abstract class Run {
     /** Starts to bring {@code blocks[from]} up to {@code blocks[until]} into the processor's cache. */
     void prefetch(int[] blocks, int from, int until) {}
 
+    /** A row of its only block that starts some key, and likely this one. It is -1 if the run cannot guess. */
+    int likelyRow(Keys keys, int key) {
+        return -1;
+    }
+
     /** Notes that a block was read for keys that it does not have. */
     void countMiss(int block) {}
 

@@ -12,7 +12,9 @@ import java.util.concurrent.locks.StampedLock;
 /** A file that any threads read through memory. See journal/run-format.md for how that compares with {@code pread}. */
 final class MappedFile {
     /** Touching a few blocks takes longer than this only if some had to come from the disk. */
-    private static final long SLOW_NANOS = 100_000;
+    private static final long SLOW_NANOS = 60_000;
+
+    private static final long SLOW_NANOS_PER_BLOCK = 5_000;
 
     /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
     private static final int COLD_CALLS = 16;
@@ -79,14 +81,15 @@ final class MappedFile {
     }
 
     private void fetch(long[] offsets, int[] lengths, int count) {
-        long start = System.nanoTime();
+
         boolean cold = coldCalls > 0;
         for (int block = 0; cold && block < count; block++) {
             ReadAhead.request(bytes.address() + offsets[block], lengths[block]);
         }
 
+        long start = System.nanoTime();
         touch(offsets, lengths, count);
-        if (System.nanoTime() - start > SLOW_NANOS) {
+        if (System.nanoTime() - start > SLOW_NANOS + SLOW_NANOS_PER_BLOCK * count) {
             coldCalls = COLD_CALLS;
         } else if (cold) {
             coldCalls--;
