@@ -14,8 +14,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ import org.postgresql.PGConnection;
 
 /** Writers push more into a node than it has memory for, as fast as they can. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it reads the peak resident size from /proc")
-@Tag("long") // ShardCacheTest and WriteMemoryTest hold parts of the budget; only this holds the whole.
+@Tag("long") // ResourcesTest and WriteMemoryTest hold parts of the budget; only this holds the whole.
 class MemoryBudgetIT {
     private static final int BUDGET_MEGABYTES = 768;
     private static final int WRITERS = 4;
@@ -45,13 +47,19 @@ class MemoryBudgetIT {
         try (var cluster = LocalCluster.start(folder, 1, "--shards", "4", "--memory", BUDGET_MEGABYTES + "m");
                 var threads = Executors.newCachedThreadPool()) {
             cluster.apply(TABLE + VIEW.formatted(""));
-            for (Future<Void> writer : threads.invokeAll(IntStream.range(0, WRITERS)
-                    .<Callable<Void>>mapToObj(number -> () -> load(cluster, number))
-                    .toList())) {
-                writer.get();
+            var done = new CountDownLatch(1);
+            Future<Long> peak = threads.submit(() -> peakResidentMegabytes(cluster.pid(0), done));
+            try {
+                for (Future<Void> writer : threads.invokeAll(IntStream.range(0, WRITERS)
+                        .<Callable<Void>>mapToObj(number -> () -> load(cluster, number))
+                        .toList())) {
+                    writer.get();
+                }
+                cluster.apply(TABLE + VIEW.formatted(", sum(length(note)) AS characters"));
+            } finally {
+                done.countDown();
             }
-            cluster.apply(TABLE + VIEW.formatted(", sum(length(note)) AS characters"));
-            assertThat(peakResidentMegabytes(cluster.pid(0))).isLessThanOrEqualTo(BUDGET_MEGABYTES);
+            assertThat(peak.get()).isPositive().isLessThanOrEqualTo(BUDGET_MEGABYTES);
 
             cluster.close();
             cluster.up();
@@ -88,11 +96,21 @@ class MemoryBudgetIT {
         return null;
     }
 
-    private static long peakResidentMegabytes(long pid) throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                .filter(line -> line.startsWith("VmHWM:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-                .findFirst()
-                .orElseThrow();
+    /** Without the mapped pages of run files. Those are the system's cache, which it takes back when it needs to. */
+    private static long peakResidentMegabytes(long pid, CountDownLatch done) throws IOException, InterruptedException {
+        long peak = 0;
+        do {
+            long kilobytes = 0;
+            boolean counts = true;
+            for (String line : Files.readAllLines(Path.of("/proc/" + pid + "/smaps"))) {
+                counts &= !line.contains(".runs");
+                if (line.startsWith("Rss:")) {
+                    kilobytes += counts ? Long.parseLong(line.replaceAll("\\D", "")) : 0;
+                    counts = true;
+                }
+            }
+            peak = Math.max(peak, kilobytes >> 10);
+        } while (!done.await(20, TimeUnit.MILLISECONDS));
+        return peak;
     }
 }
