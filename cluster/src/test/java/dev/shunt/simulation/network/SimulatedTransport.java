@@ -15,6 +15,7 @@ import dev.shunt.transport.Traffic;
 import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
+import dev.shunt.work.WorkFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -192,6 +193,7 @@ public final class SimulatedTransport implements Transport {
     private Throwable asSent(Endpoint<?, ?> endpoint, Throwable failure) {
         boolean expected = failure instanceof SqlException
                 || failure instanceof StorageException
+                || failure instanceof WorkFailure.DiskError
                 || failure instanceof IOException
                 || failure instanceof CancellationException;
         if (!expected) {
