@@ -95,13 +95,15 @@ final class FailureKernel {
                 && (failsByItself(call) || call.arguments().stream().anyMatch(FailureKernel::canFail));
     }
 
+    /** A function without a kernel always counts. Some that the planner takes as safe fail at a limit of size, or on odd JSON. */
     private static boolean failsByItself(Call call) {
         if (call.type().kind() == Type.Kind.NUMERIC
                 && List.of(Function.ADD, Function.SUBTRACT, Function.MULTIPLY).contains(call.function())) {
             return false;
         }
         FunctionDescriptor descriptor = call.function().descriptor();
-        return descriptor.failure() != FunctionDescriptor.Failure.NEVER || descriptor.canOutgrowLimit();
+        return descriptor.failure() != FunctionDescriptor.Failure.NEVER
+                || descriptor.kernel().isEmpty();
     }
 
     /** Numerics that fit longs fail only to be divided by zero. */

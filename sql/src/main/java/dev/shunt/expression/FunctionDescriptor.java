@@ -46,7 +46,7 @@ public final class FunctionDescriptor {
     private boolean mayGiveNull;
     private boolean logic;
     private boolean grows;
-    private KernelOperands.Factory kernel = _ -> null;
+    private Optional<KernelOperands.Factory> kernel = Optional.empty();
 
     private FunctionDescriptor(Optional<String> symbol, boolean named) {
         this.symbol = symbol;
@@ -91,11 +91,11 @@ public final class FunctionDescriptor {
 
     /** How a call of any overload is computed for a whole batch. Without it, the row evaluator runs for each row. */
     FunctionDescriptor inBatches(KernelOperands.Factory factory) {
-        kernel = factory;
+        kernel = Optional.of(factory);
         return this;
     }
 
-    KernelOperands.Factory kernel() {
+    Optional<KernelOperands.Factory> kernel() {
         return kernel;
     }
 

@@ -10,7 +10,11 @@ public interface Kernel {
 
     /** Null if the call has none. */
     static Kernel of(Expression.Call call, Compiler compiler) {
-        return call.function().descriptor().kernel().of(new KernelOperands(call, compiler));
+        return call.function()
+                .descriptor()
+                .kernel()
+                .map(factory -> factory.of(new KernelOperands(call, compiler)))
+                .orElse(null);
     }
 
     /** Makes kernels that never decline. */
