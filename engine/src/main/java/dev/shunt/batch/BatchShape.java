@@ -189,7 +189,15 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
     public int[] shardsOf(WeightedBatch rows, int shardCount) {
         var shards = new int[rows.size()];
         var key = new ByteWriter();
+        // Neighbours often have the same key, and all of a shard's rows have the same home.
+        Vector only = partitionWidth == 1 && shards.length > 1
+                ? rows.columns()[order.parts().getFirst().column()]
+                : null;
         for (int row = 0; row < shards.length && shardCount > 1; row++) {
+            if (row > 0 && only != null && ValueOrder.isIdentical(only, row - 1, row)) {
+                shards[row] = shards[row - 1];
+                continue;
+            }
             order.writeLeading(partitionWidth, rows, row, key);
             shards[row] = Partitioner.shardOf(key.array(), key.size(), shardCount);
         }

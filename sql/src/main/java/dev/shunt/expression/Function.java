@@ -429,7 +429,8 @@ public enum Function {
             .takes("int -> int")
             .by(o -> o.withNulls(Home::evaluate))
             .takesNulls()
-            .neverFails()),
+            .neverFails()
+            .inBatches(Home::kernel)),
     /** See {@link Clock}. */
     CLOCK(unnamed()
             .takes("text -> timestamptz")

@@ -35,7 +35,7 @@ public final class Home {
         return BY_SHARD_COUNT.computeIfAbsent(shardCount, Home::ofAllShards)[shard];
     }
 
-    /** The expression for the rows of any shard. Each row's key is hashed. */
+    /** The expression for the rows of any one shard at a time. */
     public static Expression bind(Expression expression, int shardCount) {
         return keyOf(expression)
                 .map(key -> call(new Constant((long) shardCount, Type.INT), key))
@@ -61,6 +61,14 @@ public final class Home {
             throw new IllegalStateException("HOME was not bound to a number of shards");
         }
         return ofShard(shardOf(Arrays.copyOfRange(arguments, 1, arguments.length), shardCount), shardCount);
+    }
+
+    /** A batch's rows are all of one shard, so its first tells the home of all. */
+    static Kernel kernel(KernelOperands o) {
+        Kernel byRow = o.compiler().byRow(o.call());
+        return batch -> batch.size() == 0
+                ? null
+                : byRow.apply(batch.select(new int[1], 1)).select(new int[batch.size()], batch.size());
     }
 
     private static Expression call(Expression shardCount, List<Expression> key) {

@@ -49,7 +49,19 @@ final class LogicKernels {
         return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
     }
 
+    /** A column of a few values, such as statuses, meets a constant once for each of them. */
     private static Longs compareObjects(int outcomes, Vector left, Vector right, int size) {
+        if (left instanceof Vector.Coded(Object[] values, int[] codes)
+                && 2 * values.length <= size
+                && right instanceof Vector.Coded constant
+                && constant.dictionary().length == 1) {
+            var each = new Vector.Coded(values, Vectors.ascending(values.length));
+            return (Longs) compareRows(outcomes, each, constant, values.length).select(codes, size);
+        }
+        return compareRows(outcomes, left, right, size);
+    }
+
+    private static Longs compareRows(int outcomes, Vector left, Vector right, int size) {
         var results = new long[size];
         var nulls = new boolean[size];
         for (int row = 0; row < size; row++) {
@@ -184,11 +196,7 @@ final class LogicKernels {
                 boolean otherwise = at == arguments.size() - 1;
                 Vector condition = otherwise ? null : arguments.get(at).where(batch, row -> places[row] < 0);
                 var rows = new int[size];
-                int count = 0;
-                for (int row = 0; row < size; row++) {
-                    rows[count] = row;
-                    count += (places[row] < 0 ? 1 : 0) & (otherwise || condition.isTrue(row) ? 1 : 0);
-                }
+                int count = openRowsWhere(condition, places, rows);
                 if (count > 0) {
                     Vector result =
                             arguments.get(otherwise ? at : at + 1).kernel().apply(batch.select(rows, count));
@@ -203,6 +211,23 @@ final class LogicKernels {
             }
             return results.build().select(places, size);
         };
+    }
+
+    /** Lists the rows that have no place yet and meet the condition, if there is one. Returns how many they are. */
+    private static int openRowsWhere(Vector condition, int[] places, int[] rows) {
+        int count = 0;
+        if (condition instanceof Longs(LongForm _, long[] truths, boolean[] nulls)) {
+            for (int row = 0; row < rows.length; row++) {
+                rows[count] = row;
+                count += (places[row] >>> 31) & (int) truths[row] & (nulls != null && nulls[row] ? 0 : 1);
+            }
+            return count;
+        }
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += (places[row] >>> 31) & (condition == null || condition.isTrue(row) ? 1 : 0);
+        }
+        return count;
     }
 
     static Kernel coalesce(KernelOperands o) {
