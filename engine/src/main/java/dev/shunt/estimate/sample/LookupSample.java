@@ -18,8 +18,12 @@ public final class LookupSample {
     /** Some keys of a large store find nothing, though no sample can tell which. */
     private static final double LEAST_UNMATCHED = 0.01;
 
+    /** Rows are drawn eight at a time, so the number of shared keys varies by far more than its root. */
+    private static final double DEVIATIONS = 8;
+
     private final Source.Lookup lookup;
     private final Sample stored;
+    private final List<Integer> keyColumns;
     private final List<Object[]> found = new ArrayList<>();
     private final Map<List<Object>, Object[]> foundByKey = new HashMap<>();
     private final Object[] nothing;
@@ -28,7 +32,7 @@ public final class LookupSample {
         this.lookup = lookup;
         this.stored = stored;
         nothing = new Object[lookup.side().columns().size()];
-        List<Integer> keyColumns = store.keyColumns()
+        keyColumns = store.keyColumns()
                 .subList(
                         lookup.referrers().isPresent() ? 1 : 0,
                         store.keyColumns().size());
@@ -47,15 +51,33 @@ public final class LookupSample {
 
     /** @param keys how many different ones the rows have */
     public Sample appendedTo(Sample rows, double keys) {
-        double matched = stored.isWhole() ? 0 : Math.min(1 - LEAST_UNMATCHED, stored.size() / Math.max(1, keys));
+        Sample sought = rows.select(lookup.key());
+        double matched = stored.isWhole() ? 0 : chanceOfAnUnseenMatch(sought, keys);
         var joined = new ArrayList<Sample.Row>();
-        for (Sample.Row key : rows.select(lookup.key()).rows()) {
+        for (Sample.Row key : sought.rows()) {
             Object[] own = rows.rows().get(joined.size()).values();
             Object[] values = Arrays.copyOf(own, own.length + nothing.length);
             System.arraycopy(find(canonical(key.values()), matched), 0, values, own.length, nothing.length);
             joined.add(new Sample.Row(values, key.weight(), key.run()));
         }
         return new Sample(joined);
+    }
+
+    /** If the store's sample has half of its keys, but only a tenth of those that are sought, four fifths of them find nothing. */
+    private double chanceOfAnUnseenMatch(Sample sought, double keys) {
+        List<List<Object>> different = sought.rows().stream()
+                .map(key -> canonical(key.values()))
+                .filter(key -> !key.contains(null))
+                .distinct()
+                .toList();
+        double seen =
+                (double) different.stream().filter(foundByKey::containsKey).count();
+        double storedKeys =
+                lookup.referrers().isPresent() ? new KeyCounts(stored, keyColumns).distinct() : stored.size();
+        double most = (seen + DEVIATIONS * Math.sqrt(seen + DEVIATIONS)) * storedKeys / foundByKey.size();
+        double matches =
+                Math.min(most, different.size() * Math.min(1 - LEAST_UNMATCHED, stored.size() / Math.max(1, keys)));
+        return (matches - seen) / Math.max(1, different.size() - seen);
     }
 
     private Object[] find(List<Object> key, double matched) {
