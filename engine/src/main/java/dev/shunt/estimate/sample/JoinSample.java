@@ -36,7 +36,7 @@ public record JoinSample(
 
     private static final int LEAST_PAIRS = 256;
     /** A prime, so that it comes to every partner before any comes twice. */
-    private static final long STRIDE = 7_919;
+    static final long STRIDE = 7_919;
 
     /**
      * One of the joined stores.

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 
 /**
  * Sampled rows, each followed by what one lookup finds for it. Two small samples seldom share a key, so a key that the store's sample
@@ -27,6 +26,9 @@ public final class LookupSample {
     private final List<Object[]> found = new ArrayList<>();
     private final Map<List<Object>, Object[]> foundByKey = new HashMap<>();
     private final Object[] nothing;
+
+    /** How many of the unseen keys are due to find nothing. */
+    private double misses;
 
     public LookupSample(Source.Lookup lookup, Store store, Sample stored) {
         this.lookup = lookup;
@@ -81,11 +83,17 @@ public final class LookupSample {
     }
 
     private Object[] find(List<Object> key, double matched) {
-        if (key.contains(null) || foundByKey.containsKey(key)) {
-            return key.contains(null) ? nothing : foundByKey.get(key);
+        if (key.contains(null)) {
+            return nothing;
         }
-        var random = new SplittableRandom(Arrays.hashCode(KeyCodec.encode(key)));
-        return random.nextDouble() < matched ? found.get(random.nextInt(found.size())) : nothing;
+        return foundByKey.computeIfAbsent(key, _ -> {
+            misses += 1 - Math.max(0, matched);
+            if (misses > 0) {
+                misses--;
+                return nothing;
+            }
+            return found.get((int) (JoinSample.STRIDE * foundByKey.size() % found.size()));
+        });
     }
 
     private static List<Object> canonical(Object[] key) {
