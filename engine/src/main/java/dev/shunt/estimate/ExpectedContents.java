@@ -213,6 +213,16 @@ final class ExpectedContents {
                 });
     }
 
+    /** Gives values to the accumulators that live groups, or their fork, gain. Otherwise their readers would seem to get nothing. */
+    void extend(Store.Groups groups, List<StoreInput> inputs) {
+        var live = (Store.Groups) scope.asSampled(groups.id());
+        if (!live.accumulators().containsAll(groups.accumulators())) {
+            var sample = new GroupSample(groups);
+            inputs.forEach(input -> sample.add(input, givenBy(input)));
+            stores.put(groups.id(), sample.addedTo(of(groups.id()), live));
+        }
+    }
+
     private Sample grouped(Store.Groups groups, List<StoreInput> inputs) {
         var sample = new GroupSample(groups);
         inputs.forEach(input -> sample.add(input, givenBy(input)));

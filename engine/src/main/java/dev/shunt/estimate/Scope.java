@@ -131,7 +131,7 @@ public final class Scope {
     }
 
     public Depth closeLook(int shards) {
-        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / inputs(), 400, 2_000), shards);
+        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / inputs(), 400, 8_000), shards);
     }
 
     private int inputs() {

@@ -217,6 +217,9 @@ final class WorkCount {
             work.rows = rowsOf(store.id());
         } else {
             work.rows = contents.heldRows(store.id());
+            if (store instanceof Store.Groups groups) {
+                contents.extend(groups, inputs);
+            }
         }
         work.skew = skew(store, inputs);
         double uncancelled = store.forkOf().isPresent() ? contents.uncancelledShare(inputs) : 1;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Sampled groups, made from samples of what their inputs give. */
 public final class GroupSample {
@@ -43,17 +44,44 @@ public final class GroupSample {
                 .toList());
     }
 
+    /** Groups that are there already, in which each new accumulator has one of the values that it is fed. */
+    public Sample addedTo(Sample held, Store.Groups live) {
+        List<Object[]> values =
+                held.rows().stream().map(row -> row.values().clone()).toList();
+        for (int index = 0; index < ids.size(); index++) {
+            int column = store.keyWidth() + index;
+            List<Sample.Row> given =
+                    fed.stream().filter(row -> row.values()[column] != null).toList();
+            if (!live.accumulators().contains(store.accumulators().get(index)) && !given.isEmpty()) {
+                for (int row = 0; row < values.size(); row++) {
+                    Sample.Row one = given.get(row % given.size());
+                    values.get(row)[column] = valueOf(index, List.of(one), one.weight());
+                }
+            }
+        }
+        return new Sample(IntStream.range(0, values.size())
+                .mapToObj(row -> new Sample.Row(
+                        values.get(row),
+                        held.rows().get(row).weight(),
+                        held.rows().get(row).run()))
+                .toList());
+    }
+
     private Sample.Row group(List<Sample.Row> rows, double groups) {
         Object[] values = rows.getFirst().values().clone();
         for (int index = 0; index < ids.size(); index++) {
-            int column = store.keyWidth() + index;
-            values[column] = switch (store.accumulators().get(index).kind()) {
-                case BIGINT_TOTAL -> Math.round(total(rows, column) / groups);
-                case NUMERIC_TOTAL -> BigDecimal.valueOf(Math.round(100 * total(rows, column) / groups), 2);
-                case MINIMUM, MAXIMUM -> anyValue(rows, column);
-            };
+            values[store.keyWidth() + index] = valueOf(index, rows, groups);
         }
         return new Sample.Row(values, groups, rows.getFirst().run());
+    }
+
+    private Object valueOf(int accumulator, List<Sample.Row> rows, double groups) {
+        int column = store.keyWidth() + accumulator;
+        return switch (store.accumulators().get(accumulator).kind()) {
+            case BIGINT_TOTAL -> Math.round(total(rows, column) / groups);
+            case NUMERIC_TOTAL -> BigDecimal.valueOf(Math.round(100 * total(rows, column) / groups), 2);
+            case MINIMUM, MAXIMUM -> anyValue(rows, column);
+        };
     }
 
     private static double total(List<Sample.Row> rows, int column) {

@@ -122,10 +122,20 @@ public final class KeyCounts {
         }
         double combinations = 1;
         for (int index = 0; index < columns.size() && combinations < buckets.size() + repeats.most; index++) {
-            combinations *= new KeyCounts(sample, List.of(columns.get(index))).distinct();
+            var column = new KeyCounts(sample, List.of(columns.get(index)));
+            if (column.buckets.size() == buckets.size()) {
+                // As far as the sample shows, this column decides the others.
+                return unseen;
+            }
+            combinations *= column.distinct();
         }
         double others = Math.max(0, combinations - buckets.size());
-        return others < repeats.most && repeats.areLikelyAmong(combinations) ? others : Math.min(others, unseen);
+        if (others <= unseen || (others < repeats.most && repeats.areLikelyAmong(combinations))) {
+            return others;
+        }
+        // Where a few keys are hot, Chao's estimate is only a lower bound. This is off by the same factor from either
+        // bound.
+        return Math.sqrt(unseen * Math.min(others, repeats.most));
     }
 
     /** The keys seen in one run and in two, and the {@code most} other rows that the former stand for. */

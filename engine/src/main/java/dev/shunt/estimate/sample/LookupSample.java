@@ -6,6 +6,7 @@ import dev.shunt.value.KeyCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -15,7 +16,7 @@ import java.util.Map;
  */
 public final class LookupSample {
     /** Some keys of a large store find nothing, though no sample can tell which. */
-    private static final double LEAST_UNMATCHED = 0.01;
+    private static final double LEAST_UNMATCHED = 0.0175;
 
     /** Rows are drawn eight at a time, so the number of shared keys varies by far more than its root. */
     private static final double DEVIATIONS = 8;
@@ -26,9 +27,6 @@ public final class LookupSample {
     private final List<Object[]> found = new ArrayList<>();
     private final Map<List<Object>, Object[]> foundByKey = new HashMap<>();
     private final Object[] nothing;
-
-    /** How many of the unseen keys are due to find nothing. */
-    private double misses;
 
     public LookupSample(Source.Lookup lookup, Store store, Sample stored) {
         this.lookup = lookup;
@@ -54,12 +52,12 @@ public final class LookupSample {
     /** @param keys how many different ones the rows have */
     public Sample appendedTo(Sample rows, double keys) {
         Sample sought = rows.select(lookup.key());
-        double matched = stored.isWhole() ? 0 : chanceOfAnUnseenMatch(sought, keys);
+        matchUnseenKeys(sought, stored.isWhole() ? 0 : chanceOfAnUnseenMatch(sought, keys));
         var joined = new ArrayList<Sample.Row>();
         for (Sample.Row key : sought.rows()) {
             Object[] own = rows.rows().get(joined.size()).values();
             Object[] values = Arrays.copyOf(own, own.length + nothing.length);
-            System.arraycopy(find(canonical(key.values()), matched), 0, values, own.length, nothing.length);
+            System.arraycopy(find(canonical(key.values())), 0, values, own.length, nothing.length);
             joined.add(new Sample.Row(values, key.weight(), key.run()));
         }
         return new Sample(joined);
@@ -82,18 +80,24 @@ public final class LookupSample {
         return (matches - seen) / Math.max(1, different.size() - seen);
     }
 
-    private Object[] find(List<Object> key, double matched) {
-        if (key.contains(null)) {
-            return nothing;
+    /** Misses are dealt out by rows, so that no hot key gets one by chance. */
+    private void matchUnseenKeys(Sample sought, double chance) {
+        var rowsByKey = new LinkedHashMap<List<Object>, Double>();
+        sought.rows().forEach(key -> rowsByKey.merge(canonical(key.values()), key.weight(), Double::sum));
+        rowsByKey.keySet().removeIf(key -> key.contains(null) || foundByKey.containsKey(key));
+        double due = 0;
+        for (Map.Entry<List<Object>, Double> key : rowsByKey.entrySet()) {
+            due += (1 - Math.max(0, chance)) * key.getValue();
+            boolean misses = chance <= 0 || 2 * due >= key.getValue();
+            due -= misses ? key.getValue() : 0;
+            foundByKey.put(
+                    key.getKey(),
+                    misses ? nothing : found.get((int) (JoinSample.STRIDE * foundByKey.size() % found.size())));
         }
-        return foundByKey.computeIfAbsent(key, _ -> {
-            misses += 1 - Math.max(0, matched);
-            if (misses > 0) {
-                misses--;
-                return nothing;
-            }
-            return found.get((int) (JoinSample.STRIDE * foundByKey.size() % found.size()));
-        });
+    }
+
+    private Object[] find(List<Object> key) {
+        return key.contains(null) ? nothing : foundByKey.get(key);
     }
 
     private static List<Object> canonical(Object[] key) {

@@ -38,7 +38,7 @@ public record Sample(List<Row> rows) {
                 rows.add(new Row(
                         reshaped(RowCodec.decode(row), drawnFrom, store),
                         run.weight(),
-                        run.weight() == 1 ? rows.size() : first));
+                        run.weight() == 1 || run.encoded().size() > Sampler.NEIGHBOURS ? rows.size() : first));
             }
         }
         return new Sample(rows);

@@ -24,7 +24,7 @@ import java.util.SplittableRandom;
  * rows through the store's operator. If 8 rows were made of 12 stored ones, and a stride is 1,200, each stands for 100.
  */
 final class Sampler {
-    private static final int NEIGHBOURS = 8;
+    static final int NEIGHBOURS = 8;
     private static final int LEAST_STOPS = 4;
 
     /** A store is read whole in the hope that it is small, if no more than so many stored rows go to each that is wanted. */
