@@ -9,6 +9,7 @@ import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -369,9 +370,21 @@ final class WorkCount {
         if (!(scope.store(edge.target) instanceof Store.Groups) || changedRows * passing * groups == 0) {
             return edge.writes.keys();
         }
-        double untouched =
-                Math.pow(Math.max(0, 1 - changedRows / edge.sourceRows()), edge.sourceRows() * passing / groups);
+        double untouched = Math.pow(
+                Math.max(0, 1 - (movesToAnotherGroup(edge) ? 2 : 1) * changedRows / edge.sourceRows()),
+                edge.sourceRows() * passing / groups);
         return groups * (1 - untouched) / changedRows / edge.sharers();
+    }
+
+    /** As when groups are counted by their totals, so that a new total leaves one group and enters another. */
+    private boolean movesToAnotherGroup(InputWork edge) {
+        return edge.source() instanceof Source.Stored(StoreId store)
+                && scope.store(store) instanceof Store.Groups above
+                && scope.store(edge.target).keyColumns().stream()
+                        .anyMatch(column ->
+                                Expressions.columns(edge.input.flow().columns().get(column))
+                                                .length()
+                                        > above.keyWidth());
     }
 
     /** The inputs of groups mostly give the same keys, each for other accumulators. */

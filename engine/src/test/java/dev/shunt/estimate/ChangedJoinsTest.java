@@ -40,6 +40,7 @@ class ChangedJoinsTest {
     @BeforeEach
     void load() {
         rig = new EstimateRig(GRAPH.formatted(""));
+        rig.lookAsCloselyAsANode();
         var random = new Random(1);
         rig.load("orders", ORDERS, id -> new Object[] {
             id, id % 3 == 0 ? 7 : random.nextLong(CUSTOMERS), random.nextLong(ORDERS / 2), random.nextLong(1_000_000)

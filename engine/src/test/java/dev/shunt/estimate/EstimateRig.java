@@ -41,6 +41,7 @@ public final class EstimateRig implements AutoCloseable {
     private final EngineRig engine = EngineRig.inMemory(1, SHARDS, 1);
     private GraphVersion live = GraphVersion.EMPTY;
     private boolean glancing;
+    private boolean atFullDepth;
     private int freeNumber = 1;
 
     public EstimateRig(String definitions) {
@@ -49,6 +50,15 @@ public final class EstimateRig implements AutoCloseable {
 
     public void glanceOnly() {
         glancing = true;
+    }
+
+    void lookAsCloselyAsANode() {
+        atFullDepth = true;
+    }
+
+    /** A node's would see so much of a test's small tables that no key were rare. */
+    private static Depth smallCloseLook(Scope scope, int shards) {
+        return Depth.onAllShards(Math.min(2_000, scope.closeLook(shards).entriesPerShard() * shards), shards);
     }
 
     public EngineRig engine() {
@@ -100,7 +110,8 @@ public final class EstimateRig implements AutoCloseable {
 
     CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
         var scope = new Scope(live.dataflow(), plan);
-        Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
+        Depth depth =
+                glancing ? scope.glance(SHARDS) : atFullDepth ? scope.closeLook(SHARDS) : smallCloseLook(scope, SHARDS);
         Observations observed = observe(engine, plan, scope, depth, 1, traffic);
         while (true) {
             var model = new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(() -> 0));
@@ -148,8 +159,8 @@ public final class EstimateRig implements AutoCloseable {
     private static CostModel enlargedModel(
             EngineRig engine, Dataflow live, Plan plan, int times, Budget budget, LongSupplier clock) {
         var scope = new Scope(live, plan);
-        Observations observed =
-                observe(engine, plan, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
+        Observations observed = observe(
+                engine, plan, scope, smallCloseLook(scope, engine.states().size()), times, Observations.Traffic.NONE);
         return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, budget, new ExpressionTimer(clock));
     }
 
