@@ -33,6 +33,7 @@ import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
 import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
+import dev.shunt.coordinator.traffic.RowTurns;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.health.Throughput;
@@ -66,6 +67,8 @@ final class Coordinator {
     private final DeleteLocks locks;
     private final LoadKeeper loads;
     private final ReadPoints reads;
+    private final PendingWrites pending;
+    private final RowTurns turns;
     private final Layouts layouts;
     private final Migrations migrations;
     private final QueueRunner queue;
@@ -92,6 +95,8 @@ final class Coordinator {
         locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
+        pending = new PendingWrites(term, roster, reads, writes.lockedKeys());
+        turns = new RowTurns(term.loop()::now);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), reader));
@@ -131,13 +136,16 @@ final class Coordinator {
         term.end();
         term.sources().stop();
         locks.refuseAll();
+        turns.refuseAll();
         writes.refuseAll();
         reads.refuseAll();
         migrations.refuseAll();
     }
 
     CompletableFuture<WriteResult> write(WritePart part) {
-        return locks.submit(part);
+        CompletableFuture<WriteResult> result = locks.submit(part);
+        turns.committing(part).ifPresent(end -> term.loop().await(result, _ -> end.run(), _ -> end.run()));
+        return result;
     }
 
     Imports imports() {
@@ -176,7 +184,23 @@ final class Coordinator {
     }
 
     CompletableFuture<ToCoordinator.Pending> pending(ToCoordinator.FindPending request) {
-        return new PendingWrites(term, roster, reads, writes.lockedKeys()).find(request);
+        return request.locks()
+                .map(wanted -> locks.lock(wanted).thenCompose(_ -> pending.find(request)))
+                .orElseGet(() -> pending.find(request));
+    }
+
+    CompletableFuture<ToCoordinator.PendingChanges> pendingRows(ToCoordinator.FindRows request) {
+        loads.expectReadingWrites();
+        return request.turnOf()
+                .map(gateway -> turns.take(
+                                new ToCoordinator.Turn(gateway, request.keys().hashes()[0]))
+                        .thenCompose(_ -> pending.findRows(request.keys())))
+                .orElseGet(() -> pending.findRows(request.keys()));
+    }
+
+    CompletableFuture<Void> endTurn(ToCoordinator.Turn turn) {
+        turns.end(turn);
+        return CompletableFuture.completedFuture(null);
     }
 
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {
@@ -212,6 +236,7 @@ final class Coordinator {
         if (!term.hasEnded()) {
             term.wake();
             locks.review();
+            turns.review();
             if (imports.hasReached(Import.Stage.OVER)) {
                 term.sources().review();
             }

@@ -89,6 +89,11 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.PENDING,
                 (_, request) -> loop.submit(() -> current().pending(request)));
         transport.serve(
+                ToCoordinator.PENDING_ROWS,
+                (_, request) -> loop.submit(() -> current().pendingRows(request)));
+        transport.serve(
+                ToCoordinator.END_TURN, (_, turn) -> loop.submit(() -> current().endTurn(turn)));
+        transport.serve(
                 ToCoordinator.LAYOUT,
                 (_, request) -> loop.submit(() -> current().layout(request)));
         transport.serve(

@@ -10,13 +10,14 @@ import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.database.Load;
 import dev.shunt.database.RowLocks;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.health.Resource;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
@@ -27,6 +28,7 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.security.UserSource;
@@ -37,6 +39,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.worker.Worker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -51,6 +54,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     private static final int MOST_FRONTIERS = 5;
 
+    private final long incarnation;
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
@@ -77,6 +81,7 @@ public final class Gateway implements Database, Worker.Readers {
             Scratch scratch,
             Supplier<ClusterShape> shape) {
         process = StatusApi.NodeProcess.of(incarnation);
+        this.incarnation = incarnation;
         this.scratch = scratch;
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
@@ -137,8 +142,47 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
-    public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
-        return keyLookup.find(table, keys);
+    public FoundKeys findKeys(List<TableKeys> keys) {
+        return keyLookup.find(keys, Optional.empty());
+    }
+
+    @Override
+    public FoundKeys lockAndFind(RowLocks holder, List<TableKeys> toLock, List<TableKeys> toFind) {
+        return keyLookup.find(toFind, Optional.of(locks.request(holder, toLock)));
+    }
+
+    @Override
+    public Optional<LatestRows> findRows(TableKeys keys, boolean inTurn) {
+        var request = new ToCoordinator.FindRows(
+                ToCoordinator.HashedKeys.of(keys.table().id(), keys.keys()),
+                Optional.of(incarnation).filter(_ -> inTurn));
+        Pins.Asking asking = pins.beginAsking();
+        try {
+            ToCoordinator.PendingChanges pending = coordinator.ask(ToCoordinator.PENDING_ROWS, request);
+            LayoutCache.Version version = layouts.newest();
+            return pending.changes()
+                    .filter(_ -> version.name()
+                            .equals(LayoutCache.Name.of(pending.frontier().publication())))
+                    .map(block -> {
+                        var changes = new ArrayList<RowChange>();
+                        block.forEach(changes::add);
+                        return new LatestRows(
+                                new ClusterSnapshot(transport, pending.frontier(), version, pins, _ -> true),
+                                changes,
+                                pending.upTo());
+                    });
+        } finally {
+            pins.endAsking(asking);
+        }
+    }
+
+    @Override
+    public void endTurn(TableKeys key) {
+        var _ = coordinator.call(
+                ToCoordinator.END_TURN,
+                new ToCoordinator.Turn(
+                        incarnation,
+                        WritePart.keyHash(key.table().id(), key.keys().getFirst())));
     }
 
     @Override
@@ -161,7 +205,11 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Outcome commit(Write write) {
-        return writes.send(write);
+        Outcome outcome = writes.send(write);
+        if (outcome instanceof Outcome.Committed && !write.counts().rows().isEmpty()) {
+            write.counts().locks().ifPresent(locks::released);
+        }
+        return outcome;
     }
 
     @Override

@@ -42,6 +42,11 @@ final class PendingRows {
     /** For each key, whether its last change gives it a row, or null if it has none. */
     Boolean[] find(StoreId table, List<byte[]> keys, List<Portion> writes, int shardCount, List<NodeId> up)
             throws InterruptedException, ExecutionException {
+        if (writes.size() == 1
+                && writes.getFirst().changes().rows() == 0
+                && writes.getFirst().files().isEmpty()) {
+            return new Boolean[keys.size()];
+        }
         NavigableMap<byte[], Boolean> last = new TreeMap<>(Arrays::compareUnsigned);
         keys.forEach(key -> last.put(key, null));
         Set<ShardId> shards = keys.stream()
@@ -59,14 +64,22 @@ final class PendingRows {
                     coming.add(() -> remember(file, changes.get()));
                 }
                 while (coming.size() >= FILES_AT_ONCE) {
-                    coming.remove().get().forEachKey(table, last::replace);
+                    note(coming.remove().get(), table, last);
                 }
             }
         }
         for (Coming changes : coming) {
-            changes.get().forEachKey(table, last::replace);
+            note(changes.get(), table, last);
         }
         return keys.stream().map(last::get).toArray(Boolean[]::new);
+    }
+
+    private static void note(ChangeBlock changes, StoreId table, NavigableMap<byte[], Boolean> last) {
+        for (ChangeBlock.Cursor change = changes.cursor(); change.next(); ) {
+            if (change.table() == table.number()) {
+                last.replace(change.key(), !change.deletes());
+            }
+        }
     }
 
     private boolean mayHold(LoadFile file, StoreId table, NavigableMap<byte[], ?> keys) {

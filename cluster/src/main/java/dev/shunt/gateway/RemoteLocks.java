@@ -1,5 +1,6 @@
 package dev.shunt.gateway;
 
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.database.RowLocks;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
@@ -10,8 +11,8 @@ import dev.shunt.protocol.WritePart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
@@ -24,7 +25,7 @@ final class RemoteLocks {
     private static final Duration SAFE_FOR = Duration.ofSeconds(4);
 
     private final CoordinatorLink coordinator;
-    private final Set<Held> open = ConcurrentHashMap.newKeySet();
+    private final Map<Long, Held> open = new ConcurrentHashMap<>();
     private long term;
 
     RemoteLocks(CoordinatorLink coordinator) {
@@ -33,7 +34,7 @@ final class RemoteLocks {
 
     RowLocks open(WritePart.Id holder) {
         var locks = new Held(holder);
-        open.add(locks);
+        open.put(locks.number(), locks);
         return locks;
     }
 
@@ -41,13 +42,26 @@ final class RemoteLocks {
     synchronized void learn(long newTerm) {
         if (newTerm > term) {
             term = newTerm;
-            open.forEach(Held::lockAgain);
+            open.values().forEach(Held::lockAgain);
         }
     }
 
-    private static KeysWritten written(StoreId table, List<byte[]> keys) {
-        var written = new KeysWritten.Builder(keys.size());
-        keys.forEach(key -> written.add(RowChange.delete(table, key)));
+    /** What asks for locks along with something else, and what is to be run once they have been granted. */
+    record Request(ToCoordinator.Locks message, Runnable granted) {}
+
+    Request request(RowLocks locks, List<TableKeys> keys) {
+        return open.get(locks.number()).request(written(keys));
+    }
+
+    /** The coordinator has given up these locks by itself, as their transaction has committed its deletions. */
+    void released(long number) {
+        open.get(number).released = true;
+    }
+
+    private static KeysWritten written(List<TableKeys> tables) {
+        var written = new KeysWritten.Builder(Integer.MAX_VALUE);
+        tables.forEach(some -> some.keys()
+                .forEach(key -> written.add(RowChange.delete(some.table().id(), key))));
         return written.build(true);
     }
 
@@ -55,7 +69,13 @@ final class RemoteLocks {
         private final WritePart.Id holder;
         private final LongOpenHashSet hashes = new LongOpenHashSet(0);
         private final KeyBounds.Builder bounds = new KeyBounds.Builder();
+        /** No later than the last grant. */
         private long grantedAt;
+
+        private boolean released;
+
+        /** That request may reach the coordinator after the commit. */
+        private boolean askedAgain;
 
         Held(WritePart.Id holder) {
             this.holder = holder;
@@ -67,16 +87,16 @@ final class RemoteLocks {
         }
 
         @Override
-        public void lock(StoreId table, List<byte[]> keys) {
-            lock(written(table, keys));
+        public void lock(List<TableKeys> keys) {
+            lock(written(keys));
             grantedAt = System.nanoTime();
         }
 
         @Override
-        public boolean renew(StoreId table, List<byte[]> keys) {
+        public boolean renew(List<TableKeys> keys) {
             boolean due = System.nanoTime() - grantedAt > SAFE_FOR.toNanos();
             if (due) {
-                lock(table, keys);
+                lock(keys);
             }
             return due;
         }
@@ -88,19 +108,29 @@ final class RemoteLocks {
 
         @Override
         public void unlock(StoreId table, List<byte[]> keys) {
-            unlock(written(table, keys).hashes());
+            unlock(Optional.of(ToCoordinator.HashedKeys.of(table, keys).hashes()));
         }
 
         @Override
-        public void close() {
-            open.remove(this);
-            unlock(Optional.empty());
+        public synchronized void close() {
+            open.remove(number());
+            hashes.clear();
+            if (!released || askedAgain) {
+                unlock(Optional.empty());
+            }
         }
 
         private void lock(KeysWritten keys) {
+            Request request = request(keys);
+            var _ = coordinator.ask(ToCoordinator.LOCK, request.message);
+            request.granted.run();
+        }
 
-            var _ = coordinator.ask(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, false));
-            keys.hashes().ifPresent(granted -> remember(granted, keys.bounds()));
+        private Request request(KeysWritten keys) {
+            grantedAt = System.nanoTime();
+            return new Request(
+                    new ToCoordinator.Locks(holder, keys, false),
+                    () -> keys.hashes().ifPresent(granted -> remember(granted, keys.bounds())));
         }
 
         private synchronized void remember(long[] granted, List<KeyBounds> within) {
@@ -110,6 +140,7 @@ final class RemoteLocks {
 
         private synchronized void lockAgain() {
             if (!hashes.isEmpty()) {
+                askedAgain = true;
                 var keys = new KeysWritten(bounds.build(), Optional.of(hashes.toLongArray()));
                 var _ = coordinator.call(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, true));
             }

@@ -2,76 +2,156 @@ package dev.shunt.protocol;
 
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.KeyHash;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Row changes packed into one array, as they travel through the log and on to the shards. */
 public record ChangeBlock(byte[] bytes, int rows) {
     public static final ChangeBlock EMPTY = new ChangeBlock(new byte[0], 0);
 
-    public void forEach(Consumer<RowChange> action) {
-        var input = ByteBuffer.wrap(bytes);
-        while (input.hasRemaining()) {
-            action.accept(new RowChange(new StoreId(input.getInt()), readArray(input), readArray(input)));
-        }
+    public Cursor cursor() {
+        return new Cursor(bytes, 0);
     }
 
-    /** Gives the keys of one table's changes, each with whether it gets a row. */
-    public void forEachKey(StoreId table, BiConsumer<byte[], Boolean> action) {
-        var input = ByteBuffer.wrap(bytes);
-        while (input.hasRemaining()) {
-            if (input.getInt() == table.number()) {
-                action.accept(readArray(input), skipArray(input) > 0);
-            } else {
-                skipArray(input);
-                skipArray(input);
-            }
+    /** One that stands on the change with this {@link Cursor#offset}. */
+    public Cursor at(int offset) {
+        var cursor = new Cursor(bytes, offset);
+        cursor.next();
+        return cursor;
+    }
+
+    public void forEach(Consumer<RowChange> action) {
+        for (Cursor change = cursor(); change.next(); ) {
+            action.accept(change.toChange());
         }
     }
 
     /** The changes from the one with the first index up to that with the second. */
     public ChangeBlock between(int from, int to) {
-        var input = ByteBuffer.wrap(bytes);
-        int start = skipChanges(input, from);
-        return new ChangeBlock(Arrays.copyOfRange(bytes, start, skipChanges(input, to - from)), to - from);
+        Cursor cursor = cursor();
+        int start = cursor.skip(from);
+        return new ChangeBlock(Arrays.copyOfRange(bytes, start, cursor.skip(to - from)), to - from);
     }
 
-    private static int skipChanges(ByteBuffer input, int count) {
-        for (int i = 0; i < count; i++) {
-            input.getInt();
-            skipArray(input);
-            skipArray(input);
+    /** Reads changes where they lie. Each is its table's number, its key and its row, the last two after their lengths. */
+    public static final class Cursor {
+        private final byte[] bytes;
+        private int start;
+        private int keyEnd;
+        private int end;
+
+        private Cursor(byte[] bytes, int offset) {
+            this.bytes = bytes;
+            end = offset;
         }
-        return input.position();
-    }
 
-    private static int skipArray(ByteBuffer input) {
-        int length = Objects.checkIndex(input.getInt(), input.remaining() + 1);
-        input.position(input.position() + length);
-        return length;
-    }
+        public boolean next() {
+            if (end == bytes.length) {
+                return false;
+            }
+            start = end;
+            keyEnd = endOfArrayAt(start + Integer.BYTES);
+            end = endOfArrayAt(keyEnd);
+            return true;
+        }
 
-    private static byte[] readArray(ByteBuffer input) {
-        var array = new byte[Objects.checkIndex(input.getInt(), input.remaining() + 1)];
-        input.get(array);
-        return array;
+        public int offset() {
+            return start;
+        }
+
+        /** The number of its {@link StoreId}. */
+        public int table() {
+            return intAt(start);
+        }
+
+        public byte[] key() {
+            return Arrays.copyOfRange(bytes, keyStart(), keyEnd);
+        }
+
+        public boolean deletes() {
+            return end == keyEnd + Integer.BYTES;
+        }
+
+        /** The bytes that it takes in a block. */
+        public int size() {
+            return end - start;
+        }
+
+        /** As {@link WritePart#keyHash}. */
+        public long keyHash() {
+            return WritePart.keyHash(table(), KeyHash.of(bytes, keyStart(), keyEnd));
+        }
+
+        public int shard(int shardCount) {
+            return KeyHash.shardOf(KeyHash.of(bytes, keyStart(), keyEnd), shardCount);
+        }
+
+        /** Whether the two change the same key of the same table. */
+        public boolean hasKeyOf(Cursor other) {
+            return Arrays.equals(bytes, start, keyEnd, other.bytes, other.start, other.keyEnd);
+        }
+
+        public RowChange toChange() {
+            return new RowChange(new StoreId(table()), key(), Arrays.copyOfRange(bytes, keyEnd + Integer.BYTES, end));
+        }
+
+        private int keyStart() {
+            return start + 2 * Integer.BYTES;
+        }
+
+        /** Gives where the next one starts. */
+        private int skip(int count) {
+            for (int i = 0; i < count; i++) {
+                if (!next()) {
+                    throw new IndexOutOfBoundsException("The block has too few changes");
+                }
+            }
+            return end;
+        }
+
+        private int endOfArrayAt(int offset) {
+            int first = offset + Integer.BYTES;
+            return first + Objects.checkIndex(intAt(offset), bytes.length - first + 1);
+        }
+
+        private int intAt(int offset) {
+            return bytes[offset] << 24
+                    | (bytes[offset + 1] & 0xFF) << 16
+                    | (bytes[offset + 2] & 0xFF) << 8
+                    | (bytes[offset + 3] & 0xFF);
+        }
     }
 
     public static final class Builder {
-        private ByteBuffer output = ByteBuffer.allocate(256);
+        private ByteBuffer output;
         private int rows;
 
+        public Builder() {
+            this(256);
+        }
+
+        public Builder(int expectedBytes) {
+            output = ByteBuffer.allocate(expectedBytes);
+        }
+
+        public static int sizeOf(RowChange change) {
+            return 3 * Integer.BYTES + change.key().length + change.row().length;
+        }
+
         public void add(RowChange change) {
-            int needed = 3 * Integer.BYTES + change.key().length + change.row().length;
-            if (output.remaining() < needed) {
-                output = ByteBuffer.allocate(2 * output.capacity() + needed).put(output.flip());
-            }
+            makeRoom(sizeOf(change));
             output.putInt(change.table().number());
             output.putInt(change.key().length).put(change.key());
             output.putInt(change.row().length).put(change.row());
+            rows++;
+        }
+
+        public void add(Cursor change) {
+            makeRoom(change.size());
+            output.put(change.bytes, change.start, change.size());
             rows++;
         }
 
@@ -79,8 +159,16 @@ public record ChangeBlock(byte[] bytes, int rows) {
             return output.position();
         }
 
+        /** A full array is given away, as a further change would go into a new one. */
         public ChangeBlock build() {
-            return new ChangeBlock(Arrays.copyOf(output.array(), output.position()), rows);
+            return new ChangeBlock(
+                    output.hasRemaining() ? Arrays.copyOf(output.array(), size()) : output.array(), rows);
+        }
+
+        private void makeRoom(int needed) {
+            if (output.remaining() < needed) {
+                output = ByteBuffer.allocate(2 * output.capacity() + needed).put(output.flip());
+            }
         }
     }
 }

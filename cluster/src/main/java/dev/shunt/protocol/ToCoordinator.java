@@ -34,6 +34,9 @@ public interface ToCoordinator {
             new Endpoint<>("recent-writes", FindWrites.class, RecentWrites.class);
 
     Endpoint<FindPending, Pending> PENDING = new Endpoint<>("pending", FindPending.class, Pending.class);
+    Endpoint<FindRows, PendingChanges> PENDING_ROWS =
+            new Endpoint<>("pending-rows", FindRows.class, PendingChanges.class);
+    Endpoint<Turn, Void> END_TURN = new Endpoint<>("end-turn", Turn.class, Void.class);
 
     /** Gives whether what was committed at the point is a load that is still being applied in parts. */
     Endpoint<CommitPoint, Boolean> IS_LOADING = new Endpoint<>("is-loading", CommitPoint.class, Boolean.class);
@@ -139,27 +142,40 @@ public interface ToCoordinator {
     /** If {@code paused}, nothing will be written after {@code upTo} until the load commits, provided that it does so at once. */
     record RecentWrites(List<KeysWritten> keys, CommitPoint upTo, boolean paused) {}
 
-    /** Asks for the committed changes to some keys of one table, each given as its {@link WritePart#keyHash}. */
-    record FindPending(KeyBounds bounds, long[] hashes) {
-        public static FindPending of(StoreId table, List<byte[]> keys) {
+    /** Some keys of one table, each given as its {@link WritePart#keyHash}. */
+    record HashedKeys(KeyBounds bounds, long[] hashes) {
+        public static HashedKeys of(StoreId table, List<byte[]> keys) {
             var bounds = new KeyBounds.Builder();
-            keys.forEach(key -> bounds.add(table, key));
-            return new FindPending(
-                    bounds.build().getFirst(),
-                    keys.stream()
-                            .mapToLong(key -> WritePart.keyHash(table, key))
-                            .toArray());
+            var hashes = new long[keys.size()];
+            for (int i = 0; i < hashes.length; i++) {
+                bounds.add(table, keys.get(i));
+                hashes[i] = WritePart.keyHash(table, keys.get(i));
+            }
+            return new HashedKeys(bounds.build().getFirst(), hashes);
         }
     }
+
+    /** Asks for the committed changes to some keys, once the {@code locks} have been granted. */
+    record FindPending(List<HashedKeys> tables, Optional<Locks> locks) {}
+
+    /** {@code turnOf} is the gateway, if it wants its turn at the one key first. */
+    record FindRows(HashedKeys keys, Optional<Long> turnOf) {}
+
+    /** {@code changes} are those after the frontier. They are absent if a load may have more, or if they are large. */
+    record PendingChanges(Frontier frontier, Optional<ChangeBlock> changes, CommitPoint upTo) {}
+
+    /** A gateway's turn at the key with this hash. */
+    record Turn(long gateway, long hash) {}
 
     /**
      * @param frontier the newest epoch, even in the middle of a large load; empty if an internal error stops them all
      * @param writes the changes after it in order, without the rows' contents, and the files that may hold more
      * @param upTo no commit up to this point is missing from the two, but for a large load that has twins
-     * @param table where the frontier has the rows: in the table itself, or in its twin
+     * @param tables for each that was asked for, where the frontier has the rows: in the table itself, or in its twin
      * @param locked the hashes of those of the keys that such a load may write
      */
-    record Pending(Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, StoreId table, long[] locked) {}
+    record Pending(
+            Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, List<StoreId> tables, long[] locked) {}
 
     /** {@code again} if an earlier coordinator has granted them. */
     record Locks(WritePart.Id holder, KeysWritten keys, boolean again) {}

@@ -4,7 +4,6 @@ import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Semantics;
-import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
@@ -232,9 +231,8 @@ public interface ToWorker {
             Optional<ShardWork> work,
             long ticket) {}
 
-    record FindKeys(EpochId epoch, Store.Table table, List<Key> keys) {}
-
-    record Key(ShardId shard, byte[] bytes) {}
+    /** Each key is given as a deletion of it. */
+    record FindKeys(EpochId epoch, int shardCount, ChangeBlock keys) {}
 
     record ScanId(EpochId epoch, long number) {}
 

@@ -45,7 +45,11 @@ public record WritePart(
 
     /** A collision can only refuse a write that could have been let in. */
     public static long keyHash(StoreId table, byte[] key) {
-        return Partitioner.hash(key, key.length) + table.number() * 0x9E3779B97F4A7C15L;
+        return keyHash(table.number(), Partitioner.hash(key, key.length));
+    }
+
+    static long keyHash(int table, long hashOfKey) {
+        return hashOfKey + table * 0x9E3779B97F4A7C15L;
     }
 
     public static long fingerprint(Catalog.Writable table) {

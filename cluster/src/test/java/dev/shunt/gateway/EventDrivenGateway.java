@@ -156,7 +156,10 @@ public final class EventDrivenGateway implements Worker.Readers {
     }
 
     public CompletableFuture<ToCoordinator.Pending> pending(StoreId table, byte[] key) {
-        return ask(ToCoordinator.PENDING, ToCoordinator.FindPending.of(table, List.of(key)));
+        return ask(
+                ToCoordinator.PENDING,
+                new ToCoordinator.FindPending(
+                        List.of(ToCoordinator.HashedKeys.of(table, List.of(key))), Optional.empty()));
     }
 
     /** Asks once for the place of a load, which then never commits. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
@@ -81,7 +83,8 @@ class WriteSenderTest implements Transport {
         byte[] kept = {1};
         byte[] givenBack = {2};
         try (RowLocks held = locks.open(new WritePart.Id(1, 1))) {
-            held.lock(table, List.of(kept, givenBack));
+            held.lock(List.of(
+                    new Database.TableKeys(new Store.Table(table, List.of(0), List.of()), List.of(kept, givenBack))));
             held.unlock(table, List.of(givenBack));
             locks.learn(2);
             locks.learn(2);

@@ -509,7 +509,7 @@ class CostlyLoadTest {
         ToCoordinator.Pending own = lookUp.apply(FIRST_KEY + 2);
         world.runFor(ofSeconds(1));
 
-        assertThat(own.table()).matches(StoreId::isTwin);
+        assertThat(own.tables()).singleElement().matches(StoreId::isTwin);
         assertThat(own.writes()).allMatch(portion -> portion.files().isEmpty());
         assertThat(lookUp.apply(FIRST_KEY + 2).locked()).hasSize(1);
         assertThat(lookUp.apply(FIRST_KEY + 1).locked()).isEmpty();

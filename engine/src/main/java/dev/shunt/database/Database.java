@@ -1,6 +1,7 @@
 package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import java.util.List;
 import java.util.Optional;
@@ -26,12 +27,26 @@ public interface Database {
      */
     Snapshot latestSnapshot(CommitPoint atLeast, boolean flush);
 
+    /** Tells which of these keys have rows after every write acknowledged before this call, on any node. There must be some. */
+    FoundKeys findKeys(List<TableKeys> keys);
+
+    default FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
+        return findKeys(List.of(new TableKeys(table, keys)));
+    }
+
+    /** {@link RowLocks#lock} and then {@link #findKeys}, with one request for both. */
+    FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind);
+
     /**
-     * Tells which of these keys have rows after every write acknowledged before this call, on any node.
+     * The rows of these keys after every write acknowledged before this call, without waiting for an epoch. Empty if only a
+     * flushed snapshot can tell, as during a load.
      *
-     * @param keys from {@code KeyCodec}; at least one
+     * @param inTurn whether to wait, for a second at most for each, until the other nodes that have so asked for this one key have
+     *     committed it. That only spares them conflicts. This node's turn ends with its commit, or with {@link #endTurn}
      */
-    FoundKeys findKeys(Store.Table table, List<byte[]> keys);
+    Optional<LatestRows> findRows(TableKeys keys, boolean inTurn);
+
+    void endTurn(TableKeys key);
 
     /** For one transaction. The caller closes it. */
     RowLocks rowLocks();
@@ -67,7 +82,16 @@ public interface Database {
     /** Runs one of the command line's requests. Both texts are JSON. */
     String administer(String command, String request);
 
-    /** {@code present} takes account of every commit up to {@code point}, and perhaps of later ones. */
+    /** The keys are from {@code KeyCodec}. There is at least one. */
+    record TableKeys(Store.Table table, List<byte[]> keys) {}
+
+    /**
+     * @param published the caller closes it
+     * @param changes of the keys that were asked for, after that snapshot and up to {@code point}. The last of a key counts
+     */
+    record LatestRows(Snapshot published, List<RowChange> changes, CommitPoint point) {}
+
+    /** {@code present} has one table's keys after another's. It takes account of every commit up to {@code point}, and perhaps of later ones. */
     record FoundKeys(CommitPoint point, boolean[] present) {}
 
     sealed interface Outcome {

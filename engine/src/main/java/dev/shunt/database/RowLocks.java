@@ -1,5 +1,6 @@
 package dev.shunt.database;
 
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 
@@ -11,10 +12,10 @@ public interface RowLocks extends AutoCloseable {
     long number();
 
     /** Waits for whoever holds one of these, but only for a few seconds. */
-    void lock(StoreId table, List<byte[]> keys);
+    void lock(List<TableKeys> keys);
 
     /** Locks them again if so long has passed since that another may have taken them, and says whether it had to. */
-    boolean renew(StoreId table, List<byte[]> keys);
+    boolean renew(List<TableKeys> keys);
 
     void lockTable(StoreId table);
 

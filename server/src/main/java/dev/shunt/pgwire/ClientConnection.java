@@ -97,7 +97,7 @@ final class ClientConnection implements Client {
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
                 replies.ready(session);
             } else if (!skippingToSync) {
-                skippingToSync = !attempt(session, () -> handle(extended, message));
+                skippingToSync = !attempt(session, () -> handle(session, extended, message));
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
             }
         }
@@ -114,7 +114,7 @@ final class ClientConnection implements Client {
         return frontend.read();
     }
 
-    private void handle(ExtendedProtocol extended, FrontendMessage message) {
+    private void handle(Session session, ExtendedProtocol extended, FrontendMessage message) {
         switch (message.type()) {
             case 'P' -> extended.parse(message);
             case 'B' -> extended.bind(message);
@@ -122,15 +122,26 @@ final class ClientConnection implements Client {
             // No client can wait for a reply before it has sent Sync or Flush, so looking ahead cannot hang.
             case 'E' -> extended.execute(message, frontend.peekType() == 'S');
             case 'C' -> extended.close(message);
-            case 'H' -> backend.flush();
+            case 'H' -> {
+                session.countDeletions();
+                backend.flush();
+            }
             case 'd', 'c', 'f' -> LOG.trace("Dropping the rest of a COPY that has failed");
             default ->
                 throw new FatalException(
                         SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) message.type());
         }
+        countIfRepliesWait(session);
+    }
+
+    private void countIfRepliesWait(Session session) {
+        if (backend.isFull()) {
+            session.countDeletions();
+        }
     }
 
     private void simpleQuery(Session session, ExtendedProtocol extended, String script) {
+        session.countDeletions();
         extended.closeUnnamed();
         var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve));
         // The first is parsed before anything has run in any case.
@@ -140,33 +151,43 @@ final class ClientConnection implements Client {
             if (result instanceof Result.Rows rows) {
                 replies.rowDescription(rows.fields(), Formats.TEXT);
             }
-            Optional<String> tag =
+            Runnable completion =
                     replies.content(result, Formats.TEXT, session.settings().timeZone());
             if (waiting.isEmpty()) {
                 // The last tag tells the client that all went well, so it must follow the commit.
                 session.endBatch();
             }
-            replies.complete(tag);
+            completion.run();
+            countIfRepliesWait(session);
         }
     }
 
     /** False if the work failed, which the session and the client have then been told. */
     private boolean attempt(Session session, Runnable work) {
-        SqlException error;
+        Optional<SqlException> error = failureOf(session, work);
+        if (error.isPresent() && session.hasUncountedDeletions()) {
+            // The client hears of earlier DELETEs first. If they fail only for this error, it is theirs.
+            Optional<SqlException> earlier = failureOf(session, session::countDeletions)
+                    .filter(own -> own.state() != SqlState.IN_FAILED_TRANSACTION);
+            error = earlier.isPresent() ? earlier : error;
+        }
+        error.map(session::fail).ifPresent(replies::error);
+        return error.isEmpty();
+    }
+
+    private static Optional<SqlException> failureOf(Session session, Runnable work) {
         try {
             session.supervise(work);
-            return true;
+            return Optional.empty();
         } catch (SqlException e) {
-            error = e;
+            return Optional.of(e);
         } catch (FatalException | UncheckedIOException e) {
             throw e;
         } catch (StackOverflowError _) {
-            error = new SqlException(SqlState.LIMIT_EXCEEDED, "the statement is nested too deeply");
+            return Optional.of(new SqlException(SqlState.LIMIT_EXCEEDED, "the statement is nested too deeply"));
         } catch (RuntimeException e) {
             LOG.error("A statement failed unexpectedly", e);
-            error = new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + e);
+            return Optional.of(new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + e));
         }
-        replies.error(session.fail(error));
-        return false;
     }
 }

@@ -53,6 +53,9 @@ final class ExtendedProtocol {
         List<WireType> declared = counted(message, () -> WireType.withOid(message.readInt()));
         if (name.isEmpty()) {
             statements.removeIfPresent(name);
+        } else {
+            // It would outlast the failure of an earlier DELETE, after which the client takes it to have been skipped.
+            session.countDeletions();
         }
         List<Prepared> parsed =
                 Prepared.parse(sql, declared.stream().map(WireType::type).toList(), memory::reserve);
@@ -130,7 +133,7 @@ final class ExtendedProtocol {
         long limit = rowLimit > 0 ? rowLimit : Long.MAX_VALUE;
         long count = replies.dataRows(rows, Formats.TEXT, session.settings().timeZone(), limit);
         if (count < limit) {
-            replies.complete(Optional.of(rows.tag().apply(count)));
+            replies.completion(rows.tag().apply(count)).run();
         }
         return count < limit;
     }
@@ -140,6 +143,7 @@ final class ExtendedProtocol {
     }
 
     void close(FrontendMessage message) {
+        session.countDeletions();
         if (namesPortal(message)) {
             closePortal(message.readString());
         } else {

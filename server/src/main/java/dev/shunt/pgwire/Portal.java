@@ -130,7 +130,7 @@ final class Portal implements AutoCloseable {
         if (result == null) {
             result = session.execute(statement, parameters, endsBatch);
         }
-        Optional<String> tag;
+        Runnable completion;
         if (result instanceof Result.Rows rows) {
             long count = replies.dataRows(
                     rows, formats, session.settings().timeZone(), rowLimit > 0 ? rowLimit : Long.MAX_VALUE);
@@ -139,16 +139,16 @@ final class Portal implements AutoCloseable {
                 return false;
             }
             closeRows();
-            tag = Optional.of(rows.tag().apply(count));
+            completion = replies.completion(rows.tag().apply(count));
             result = rows.exhausted();
         } else {
-            tag = replies.content(result, formats, session.settings().timeZone());
-            spent = tag.isPresent();
+            completion = replies.content(result, formats, session.settings().timeZone());
+            spent = !(result instanceof Result.Empty);
         }
         if (endsBatch) {
             session.endBatch();
         }
-        replies.complete(tag);
+        completion.run();
         return true;
     }
 

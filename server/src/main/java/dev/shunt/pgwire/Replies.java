@@ -17,7 +17,6 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Zone;
 import java.util.List;
-import java.util.Optional;
 
 /** The messages that carry results and errors. */
 final class Replies {
@@ -63,25 +62,23 @@ final class Replies {
         backend.end();
     }
 
-    /** Sends all of a result but its end, closes it, and gives its tag for {@link #complete}. */
-    Optional<String> content(Result result, Formats formats, Zone zone) {
+    /** Sends all of a result but its end, closes it, and gives what sends that. */
+    Runnable content(Result result, Formats formats, Zone zone) {
         return switch (result) {
-            case Result.Empty _ -> Optional.empty();
-            case Result.Done(String tag) -> Optional.of(tag);
+            case Result.Empty _ -> () -> backend.begin('I').end();
+            case Result.Done(String tag) -> completion(tag);
+            case Result.Written written -> () -> backend.later('C', written.tag());
             case Result.Rows rows -> {
                 try (RowCursor _ = rows.rows()) {
-                    yield Optional.of(rows.tag().apply(dataRows(rows, formats, zone, Long.MAX_VALUE)));
+                    yield completion(rows.tag().apply(dataRows(rows, formats, zone, Long.MAX_VALUE)));
                 }
             }
-            case Result.CopyOut copy -> Optional.of("COPY " + copyOut(copy));
+            case Result.CopyOut copy -> completion("COPY " + copyOut(copy));
         };
     }
 
-    /** Without a tag, says that there was no statement. */
-    void complete(Optional<String> tag) {
-        tag.map(text -> backend.begin('C').string(text))
-                .orElseGet(() -> backend.begin('I'))
-                .end();
+    Runnable completion(String tag) {
+        return () -> backend.begin('C').string(tag).end();
     }
 
     /** Gives the number sent. */
@@ -121,6 +118,7 @@ final class Replies {
     }
 
     void error(SqlException error) {
+        backend.closeGaps();
         report('E', "ERROR", error.state(), error.getMessage());
         if (error instanceof LocatedException located) {
             backend.letter('P').string(Integer.toString(located.position()));
@@ -132,6 +130,7 @@ final class Replies {
     }
 
     void fatal(SqlState state, String message) {
+        backend.closeGaps();
         report('E', "FATAL", state, message).letter('\0').end();
         backend.flush();
     }

@@ -3,7 +3,6 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
-import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
@@ -15,9 +14,11 @@ import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
+import dev.shunt.session.transaction.RowQueues;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.write.Affected;
 import dev.shunt.session.write.BlindWrites;
+import dev.shunt.session.write.KeyedWrites;
 import dev.shunt.session.write.ReadingWrites;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.system.SessionState;
@@ -55,7 +56,8 @@ final class DataStatements {
     /** A literal of a few characters becomes two or three objects when it is bound. */
     private static final int BOUND_BYTES_PER_CHARACTER = 8;
 
-    private final Database database;
+    private final GuardedDatabase database;
+    private final RowQueues rowQueues;
     private final QueryRunner runner;
     private final Transaction transaction;
     private final Settings settings;
@@ -63,7 +65,8 @@ final class DataStatements {
     private final SessionState session;
 
     DataStatements(
-            Database database,
+            GuardedDatabase database,
+            RowQueues rowQueues,
             QueryRunner runner,
             Transaction transaction,
             Settings settings,
@@ -71,6 +74,7 @@ final class DataStatements {
             SessionState session) {
         this.session = session;
         this.database = database;
+        this.rowQueues = rowQueues;
         this.runner = runner;
         this.transaction = transaction;
         this.settings = settings;
@@ -145,32 +149,77 @@ final class DataStatements {
     }
 
     Result modify(Prepared statement, List<Object> parameters) {
-        return resultOf(write(statement, parameters));
+        Affected affected = write(statement, parameters);
+        if (affected.fields().isPresent()) {
+            // Its rows would have to wait in memory behind the earlier counts.
+            transaction.countDeletions();
+        }
+        return resultOf(affected);
     }
 
     private Affected write(Prepared statement, List<Object> parameters) {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
-        return new BlindWrites(transaction, catalog, parameters)
-                .attempt(statement.bind(catalog, settings, parameters))
-                .orElseGet(() -> readAndModify(statement, parameters));
+        BoundStatement bound = statement.bind(catalog, settings, parameters);
+        return new BlindWrites(transaction, catalog, parameters).attempt(bound).orElseGet(() -> {
+            transaction.countDeletions();
+            return KeyedWrites.rowsReadBy(bound, catalog, parameters)
+                    .flatMap(rows -> transaction.snapshotOf(rows, false))
+                    .map(snapshot -> {
+                        try (snapshot) {
+                            return modify(bound, parameters, snapshot);
+                        }
+                    })
+                    .orElseGet(() -> readAndModify(statement, parameters));
+        });
+    }
+
+    /** Empty, with nothing done, unless the statement edits one row and could be sent with the others that do. */
+    private Optional<RowQueues.Ended<Affected>> commitWithOthers(Prepared statement, List<Object> parameters) {
+        transaction.requireWritable();
+        if (transaction.holdsSnapshot()) {
+            return Optional.empty();
+        }
+        Catalog catalog = catalogFor(statement);
+        if (!KeyedWrites.editsRows(statement.bind(catalog, settings))) {
+            return Optional.empty();
+        }
+        BoundStatement bound = statement.bind(catalog, settings, parameters);
+        return KeyedWrites.rowsReadBy(bound, catalog, parameters)
+                .filter(rows -> rows.keys().size() == 1)
+                .flatMap(row -> {
+                    database.confirmWriter();
+                    return rowQueues.commit(row, transaction, snapshot -> {
+                        Affected affected = modify(bound, parameters, snapshot);
+                        affected.reserveToSend();
+                        return affected;
+                    });
+                });
+    }
+
+    private RowQueues.Ended<Affected> commitAlone(Prepared statement, List<Object> parameters, boolean mustRead) {
+        Affected affected = mustRead ? readAndModify(statement, parameters) : write(statement, parameters);
+        affected.reserveToSend();
+        return new RowQueues.Ended<>(transaction.commit(), affected);
     }
 
     private static Result resultOf(Affected affected) {
         return affected.fields()
                 .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected::tag))
-                .orElseGet(() -> new Result.Done(affected.tag()));
+                .orElseGet(() -> new Result.Written(affected::tag));
     }
 
     /** For a statement that is its whole transaction. The client has seen nothing of it, so it can be run again. */
     Result modifyAndCommit(Prepared statement, List<Object> parameters) {
         boolean mustRead = false;
         for (int attempt = 1; ; attempt++) {
-            Affected affected = mustRead ? readAndModify(statement, parameters) : write(statement, parameters);
-            affected.reserveToSend();
-            Optional<SqlException> refusal = transaction.commit();
+            Optional<RowQueues.Ended<Affected>> shared =
+                    mustRead ? Optional.empty() : commitWithOthers(statement, parameters);
+            RowQueues.Ended<Affected> ended =
+                    shared.isPresent() ? shared.get() : commitAlone(statement, parameters, mustRead);
+            Optional<SqlException> refusal = ended.refusal();
             if (refusal.isEmpty()) {
-                Result result = resultOf(affected);
+                Result result = resultOf(ended.result());
                 return result instanceof Result.Rows rows ? rows.asCommitted() : result;
             } else if (attempt == MAX_ATTEMPTS) {
                 throw refusal.get();
@@ -241,9 +290,12 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, parameters)) {
-            BoundStatement bound = statement.bind(snapshot.catalog(), settings, parameters);
-            return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
+            return modify(statement.bind(snapshot.catalog(), settings, parameters), parameters, snapshot);
         }
+    }
+
+    private Affected modify(BoundStatement bound, List<Object> parameters, Snapshot snapshot) {
+        return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
     }
 
     /** The recent catalog if the statement fits it. If not, it may only be that a migration has just finished. */

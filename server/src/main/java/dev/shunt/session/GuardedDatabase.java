@@ -11,13 +11,13 @@ import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.database.Load;
 import dev.shunt.database.RowLocks;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Store;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
@@ -60,9 +60,32 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
-    public FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
+    public FoundKeys findKeys(List<TableKeys> keys) {
         login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
-        return database.findKeys(table, keys);
+        return database.findKeys(keys);
+    }
+
+    @Override
+    public FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind) {
+        confirmWriter();
+        return database.lockAndFind(locks, toLock, toFind);
+    }
+
+    @Override
+    public Optional<LatestRows> findRows(TableKeys keys, boolean inTurn) {
+        confirmWriter();
+        return database.findRows(keys, inTurn);
+    }
+
+    /** Whoever took the turn may end it, whatever has become of their role. */
+    @Override
+    public void endTurn(TableKeys key) {
+        database.endTurn(key);
+    }
+
+    /** Also for a write that goes with another connection's commit. */
+    void confirmWriter() {
+        login.requireConfirmed(Role.WRITE, "writing", FAILOVER_PATIENCE);
     }
 
     @Override
@@ -85,7 +108,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
 
     @Override
     public Outcome commit(Write write) {
-        login.requireConfirmed(Role.WRITE, "writing", FAILOVER_PATIENCE);
+        confirmWriter();
         return database.commit(write);
     }
 

@@ -6,7 +6,9 @@ import dev.shunt.value.RowCursor;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** What a statement gives. Whoever receives a cursor closes it. */
 public sealed interface Result {
@@ -14,6 +16,9 @@ public sealed interface Result {
     record Empty() implements Result {}
 
     record Done(String tag) implements Result {}
+
+    /** A write, whose tag may be empty until {@link Session#countDeletions} has succeeded. */
+    record Written(Supplier<Optional<String>> tag) implements Result {}
 
     /**
      * @param tag takes the number of rows that were sent

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * One connection's state, and the running of its statements. Only {@link #cancel}, {@link #login} and {@link #activity} may come from another thread.
  *
  * <p>Statements come in batches. Those outside BEGIN and COMMIT form one transaction, which {@link #endBatch} commits.
- * After any error the caller must call {@link #fail}.
+ * After any error the caller must call {@link #countDeletions}, and then {@link #fail}.
  */
 public final class Session implements AutoCloseable {
     public enum Status {
@@ -205,7 +205,23 @@ public final class Session implements AutoCloseable {
 
     /** Commits what ran outside BEGIN and COMMIT. */
     public void endBatch() {
+        countDeletions();
         block.endBatch();
+    }
+
+    /**
+     * Gives each {@link Result.Written} its tag. That waits for as long as only blind writes follow, so that their DELETEs share a round trip.
+     * If it throws, the first statement that lacks its tag has failed, and the client must hear of none after it.
+     */
+    public void countDeletions() {
+        if (hasUncountedDeletions()) {
+            cancellation.restart(settings.statementTimeout());
+            block.countDeletions();
+        }
+    }
+
+    public boolean hasUncountedDeletions() {
+        return block.hasUncountedDeletions();
     }
 
     /** The caller does all its work on a message in here. */
@@ -240,6 +256,9 @@ public final class Session implements AutoCloseable {
     }
 
     private void admit(Prepared statement) {
+        if (!statement.isWrite()) {
+            countDeletions();
+        }
         activity().running(statement.shown());
         block.commitReported();
         block.admit(statement.command());

@@ -4,6 +4,7 @@ import dev.shunt.database.Database;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.security.Login;
 import dev.shunt.session.transaction.Cancellation;
+import dev.shunt.session.transaction.RowQueues;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.transaction.WriteMemory;
 import java.time.Duration;
@@ -20,6 +21,7 @@ public final class Sessions {
 
     private final Database database;
     private final Connections connections = new Connections();
+    private final RowQueues rowQueues = new RowQueues();
     private final QueryRunner runner = new QueryRunner();
     private final WriteMemory memory =
             new WriteMemory(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
@@ -37,7 +39,7 @@ public final class Sessions {
                 guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(guarded, runner, transaction, settings, client, connection),
+                new DataStatements(guarded, rowQueues, runner, transaction, settings, client, connection),
                 settings,
                 cancellation,
                 connection);

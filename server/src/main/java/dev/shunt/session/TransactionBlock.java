@@ -110,6 +110,14 @@ final class TransactionBlock {
         }
     }
 
+    boolean hasUncountedDeletions() {
+        return transaction.hasUncountedDeletions();
+    }
+
+    void countDeletions() {
+        transaction.countDeletions();
+    }
+
     void commitReported() {
         transaction.commitReported();
     }

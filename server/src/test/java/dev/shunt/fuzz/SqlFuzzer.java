@@ -107,7 +107,7 @@ public final class SqlFuzzer implements Client {
         switch (result) {
             case Result.Rows rows -> format(rows.rows());
             case Result.CopyOut copy -> format(copy.rows());
-            case Result.Done _, Result.Empty _ -> {}
+            case Result.Done _, Result.Written _, Result.Empty _ -> {}
         }
     }
 

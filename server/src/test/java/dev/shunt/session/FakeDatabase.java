@@ -7,6 +7,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Load;
 import dev.shunt.database.RowLocks;
@@ -51,6 +52,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Base tables in memory, as awkward as the interface allows: a commit is published only when a reader insists, every
@@ -85,6 +87,7 @@ public final class FakeDatabase implements Database {
     private volatile List<SetAside> setAside = List.of();
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
+    private volatile Runnable beforeRows = () -> {};
     private Runnable beforeLookup = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
 
@@ -209,14 +212,59 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public synchronized FoundKeys findKeys(Store.Table table, List<byte[]> keys) {
+    public synchronized FoundKeys findKeys(List<TableKeys> tables) {
         beforeLookup.run();
+        List<Key> keys = tables.stream().flatMap(FakeDatabase::keysOf).toList();
         var present = new boolean[keys.size()];
         for (int i = 0; i < present.length; i++) {
-            Row row = committed.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));
+            Row row = committed.get(keys.get(i));
             present[i] = row != null && !row.change().deletes();
         }
         return new FoundKeys(new CommitPoint(position), present);
+    }
+
+    private static Stream<Key> keysOf(TableKeys some) {
+        return some.keys().stream().map(key -> new Key(some.table().id(), ByteBuffer.wrap(key)));
+    }
+
+    @Override
+    public FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind) {
+        locks.lock(toLock);
+        return findKeys(toFind);
+    }
+
+    @Override
+    public Optional<LatestRows> findRows(TableKeys keys, boolean inTurn) {
+        beforeRows.run();
+        return latestRows(keys);
+    }
+
+    private synchronized Optional<LatestRows> latestRows(TableKeys keys) {
+        if (largeLoad.isPresent()) {
+            return Optional.empty();
+        }
+        List<RowChange> changes = keysOf(keys)
+                .map(committed::get)
+                .filter(row -> row != null && row.writtenAt > publishedPosition)
+                .map(Row::change)
+                .toList();
+        return Optional.of(new LatestRows(snapshot(CommitPoint.START), changes, new CommitPoint(position)));
+    }
+
+    /** Others can use the database meanwhile. */
+    public void beforeRows(Runnable action) {
+        beforeRows = action;
+    }
+
+    @Override
+    public void endTurn(TableKeys key) {}
+
+    public synchronized long commits() {
+        return position;
+    }
+
+    public synchronized long publishedCommits() {
+        return publishedPosition;
     }
 
     /** Each is lost at once. */
@@ -229,12 +277,13 @@ public final class FakeDatabase implements Database {
             }
 
             @Override
-            public void lock(StoreId table, List<byte[]> keys) {
-                keysLocked.add(keys.size());
+            public void lock(List<TableKeys> keys) {
+                keysLocked.add(
+                        keys.stream().mapToInt(some -> some.keys().size()).sum());
             }
 
             @Override
-            public boolean renew(StoreId table, List<byte[]> keys) {
+            public boolean renew(List<TableKeys> keys) {
                 return renewal.getAsBoolean();
             }
 

@@ -4,10 +4,14 @@ package dev.shunt.value;
 public final class KeyHash {
     private KeyHash() {}
 
-    /** FNV-1a, then the SplitMix64 finaliser, because keys often differ only in their last byte. */
     public static long of(byte[] key, int length) {
+        return of(key, 0, length);
+    }
+
+    /** FNV-1a, then the SplitMix64 finaliser, because keys often differ only in their last byte. */
+    public static long of(byte[] key, int from, int until) {
         long hash = 0xCBF29CE484222325L;
-        for (int i = 0; i < length; i++) {
+        for (int i = from; i < until; i++) {
             hash = (hash ^ (key[i] & 0xFF)) * 0x100000001B3L;
         }
         hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;

@@ -10,114 +10,209 @@ import dev.shunt.ledger.LoadLocks;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.FindPending;
 import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToCoordinator.HashedKeys;
 import dev.shunt.protocol.ToCoordinator.Pending;
-import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.ToCoordinator.PendingChanges;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
-public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, LockedKeys locked) {
+public final class PendingWrites {
     private static final byte[] SOME_ROW = {0};
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-    /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
+    /** About a millisecond's work, after which the loop's other tasks get their turn. */
+    private static final int ROWS_INDEXED_AT_ONCE = 1 << 15;
+
+    private static final int MOST_BYTES_OF_ROWS = 1 << 20;
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final ReadPoints reads;
+    private final LockedKeys locked;
+    private final BacklogIndex index = new BacklogIndex();
+
+    /** Those that have their frontiers, in order, so that the index only moves forward. Each says whether it has been dealt with. */
+    private final ArrayDeque<BooleanSupplier> questions = new ArrayDeque<>();
+
+    public PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads, LockedKeys locked) {
+        this.term = term;
+        this.roster = roster;
+        this.reads = reads;
+        this.locked = locked;
+    }
+
     public CompletableFuture<Pending> find(FindPending request) {
-        return reads.find(FindFrontier.latest(CommitPoint.START, false))
-                .thenApply(Optional::of)
-                .exceptionally(PendingWrites::noneIfEpochsHaveStopped)
-                .thenComposeAsync(frontier -> after(frontier, request), term.loop());
+        return ask(
+                PendingWrites::noneIfEpochsHaveStopped,
+                (frontier, locks, beforeLoad) -> keys(request, frontier, locks, beforeLoad));
+    }
+
+    public CompletableFuture<PendingChanges> findRows(HashedKeys keys) {
+        return ask(PendingWrites::rethrow, (frontier, locks, _) -> rows(keys, frontier.orElseThrow(), locks));
     }
 
     /** Deleting the rows to blame may be how that is mended. */
     private static Optional<Frontier> noneIfEpochsHaveStopped(Throwable failure) {
-        if (Futures.cause(failure) instanceof SqlException error && error.state() == SqlState.INTERNAL_ERROR) {
-            return Optional.empty();
-        }
+        return Futures.cause(failure) instanceof SqlException error && error.state() == SqlState.INTERNAL_ERROR
+                ? Optional.empty()
+                : rethrow(failure);
+    }
+
+    private static Optional<Frontier> rethrow(Throwable failure) {
         throw new CompletionException(Futures.cause(failure));
     }
 
-    private CompletableFuture<Pending> after(Optional<Frontier> frontier, FindPending request) {
+    /** Is called once the index has all that follows the frontier. */
+    private interface Answerer<T> {
+        T answer(Optional<Frontier> frontier, Optional<LoadLocks> locks, Optional<CommitPoint> beforeLoad);
+    }
+
+    /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
+    private <T> CompletableFuture<T> ask(
+            Function<Throwable, Optional<Frontier>> withoutFrontier, Answerer<T> answerer) {
+        return reads.find(FindFrontier.latest(CommitPoint.START, false))
+                .thenApply(Optional::of)
+                .exceptionally(withoutFrontier)
+                .thenComposeAsync(
+                        frontier -> {
+                            var answer = new CompletableFuture<T>();
+                            Runnable again = () -> Futures.forward(
+                                    term.hasEnded()
+                                            ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator())
+                                            : ask(withoutFrontier, answerer),
+                                    answer);
+                            questions.add(() -> attempt(frontier, answerer, answer, again));
+                            if (questions.size() == 1) {
+                                answerAll();
+                            }
+                            return answer;
+                        },
+                        term.loop());
+    }
+
+    private void answerAll() {
+        while (!questions.isEmpty()) {
+            if (!questions.getFirst().getAsBoolean()) {
+                term.loop().execute(this::answerAll);
+                return;
+            }
+            questions.removeFirst();
+        }
+    }
+
+    /** False if there is more to index first. */
+    private <T> boolean attempt(
+            Optional<Frontier> frontier, Answerer<T> answerer, CompletableFuture<T> answer, Runnable again) {
         Optional<LoadLocks> locks = locked.current();
         Optional<CommitPoint> beforeLoad =
                 locks.flatMap(_ -> term.ledger().largeLoad()).map(LoadInProgress::from);
-        CommitPoint from = frontier.map(found -> found.publication().point())
-                .orElseGet(() -> term.state().checkpoint().point());
-        CommitPoint upTo = term.ledger().committed();
-        List<Portion> all = term.ledger()
-                .portionsAfter(from)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
-        // The log moves on meanwhile.
-        if (term.hasEnded() || !locks.equals(term.ledger().locks())) {
-            return later(request);
+        index.startAfter(frontier.map(found -> found.publication().point())
+                .orElseGet(() -> term.state().checkpoint().point()));
+        Optional<List<Portion>> unindexed = term.ledger().portionsAfter(index.end());
+        long rows = 0;
+        for (Portion portion : unindexed.orElse(List.of())) {
+            if (rows >= ROWS_INDEXED_AT_ONCE) {
+                return false;
+            }
+            index.add(portion);
+            rows += portion.changes().rows();
         }
-        FileCopies copies = roster.files();
-        long[] contested = locked.among(request.bounds(), request.hashes());
+        // The log moves on meanwhile, so a checkpoint may have passed the frontier.
+        if (unindexed.isEmpty()
+                || term.hasEnded()
+                || !locks.equals(term.ledger().locks())) {
+            term.loop().schedule(RETRY_DELAY, again);
+        } else {
+            answer.complete(answerer.answer(frontier, locks, beforeLoad));
+        }
+        return true;
+    }
+
+    private Pending keys(
+            FindPending request,
+            Optional<Frontier> frontier,
+            Optional<LoadLocks> locks,
+            Optional<CommitPoint> beforeLoad) {
         // A count must not tell of a load that reads cannot see yet.
-        StoreId table = frontier.filter(
-                        found -> found.interim().map(Interim::from).equals(beforeLoad))
-                .map(found -> found.readFrom(request.bounds().table()))
-                .orElse(request.bounds().table());
-        Predicate<Portion> ofLoad = portion -> portion.files().stream()
-                .anyMatch(file ->
-                        locks.filter(held -> held.load() == file.name().load()).isPresent());
-        return term.inBackground(() -> new Pending(
-                frontier,
-                narrowed(all.stream().filter(ofLoad.negate()).toList(), request, copies),
-                upTo,
-                table,
-                contested));
+        Optional<Frontier> withTwins =
+                frontier.filter(found -> found.interim().map(Interim::from).equals(beforeLoad));
+        var tables = new ArrayList<StoreId>();
+        var contested = new LongArrayList();
+        for (HashedKeys keys : request.tables()) {
+            StoreId table = keys.bounds().table();
+            tables.add(withTwins.map(found -> found.readFrom(table)).orElse(table));
+            contested.addElements(contested.size(), locked.among(keys.bounds(), keys.hashes()));
+        }
+        return new Pending(frontier, writesOf(request.tables(), locks), index.end(), tables, contested.toLongArray());
     }
 
-    private CompletableFuture<Pending> later(FindPending request) {
-        var answer = new CompletableFuture<Pending>();
-        term.loop()
-                .schedule(
-                        RETRY_DELAY,
-                        () -> Futures.forward(
-                                term.hasEnded()
-                                        ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator())
-                                        : find(request),
-                                answer));
-        return answer;
-    }
-
-    private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {
-        StoreId table = request.bounds().table();
-        var wanted = new LongOpenHashSet(request.hashes());
-        var kept = new ArrayList<Portion>();
-        var changes = new ChangeBlock.Builder();
-        for (Portion portion : all) {
-            ChangeBlock.Builder current = changes;
-            BiConsumer<byte[], Boolean> keepIfWanted = (key, hasRow) -> {
-                if (wanted.contains(WritePart.keyHash(table, key))) {
-                    current.add(hasRow ? new RowChange(table, key, SOME_ROW) : RowChange.delete(table, key));
+    /** Without the rows' contents, and without the files of the load that has the locks. */
+    private List<Portion> writesOf(List<HashedKeys> tables, Optional<LoadLocks> locks) {
+        var changes = new ArrayDeque<>(index.changesOf(tables));
+        var writes = new ArrayList<Portion>();
+        List<BacklogIndex.Placed> loads = index.loads();
+        if (!loads.isEmpty()) {
+            FileCopies copies = roster.files();
+            for (BacklogIndex.Placed load : loads) {
+                // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
+                List<LoadFile> files = load.portion().files();
+                if (locks.filter(held ->
+                                files.stream().anyMatch(file -> file.name().load() == held.load()))
+                        .isEmpty()) {
+                    writes.add(new Portion(
+                            takeKeys(changes, load.point()),
+                            files.stream().map(copies::locate).toList()));
                 }
-            };
-            portion.changes().forEachKey(table, keepIfWanted);
-            // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
-            if (!portion.files().isEmpty()) {
-                kept.add(new Portion(
-                        changes.build(),
-                        portion.files().stream().map(copies::locate).toList()));
-                changes = new ChangeBlock.Builder();
             }
         }
-        kept.add(new Portion(changes.build(), List.of()));
-        return kept;
+        writes.add(new Portion(takeKeys(changes, Long.MAX_VALUE), List.of()));
+        return writes;
+    }
+
+    private static ChangeBlock takeKeys(ArrayDeque<BacklogIndex.Change> changes, long upTo) {
+        var keys = new ChangeBlock.Builder();
+        while (!changes.isEmpty() && changes.getFirst().point() <= upTo) {
+            ChangeBlock.Cursor change = changes.removeFirst().change();
+            var table = new StoreId(change.table());
+            keys.add(
+                    change.deletes()
+                            ? RowChange.delete(table, change.key())
+                            : new RowChange(table, change.key(), SOME_ROW));
+        }
+        return keys.build();
+    }
+
+    private PendingChanges rows(HashedKeys keys, Frontier frontier, Optional<LoadLocks> locks) {
+        var unknown = new PendingChanges(frontier, Optional.empty(), index.end());
+        if (locks.isPresent()
+                || frontier.interim().isPresent()
+                || !index.loads().isEmpty()) {
+            return unknown;
+        }
+        var rows = new ChangeBlock.Builder();
+        for (BacklogIndex.Change found : index.changesOf(List.of(keys))) {
+            if (rows.size() + found.change().size() > MOST_BYTES_OF_ROWS) {
+                return unknown;
+            }
+            rows.add(found.change());
+        }
+        return new PendingChanges(frontier, Optional.of(rows.build()), index.end());
     }
 }

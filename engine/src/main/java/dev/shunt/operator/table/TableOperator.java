@@ -93,11 +93,17 @@ public final class TableOperator implements StoreOperator {
     }
 
     /** Whether each of these keys, from {@link KeyCodec}, has a row. */
-    public boolean[] has(Map<String, Trace> state, List<byte[]> encodedKeys) {
-        Keys keys =
-                Keys.of(WrittenRows.decodeKeys(encodedKeys, table.keyColumns().size()), encodedKeys.size());
+    public static boolean[] has(Map<String, Trace> state, List<byte[]> encodedKeys) {
+        Trace stored = state.get(PART);
+        if (stored == null) {
+            return new boolean[encodedKeys.size()];
+        }
+        Keys keys = Keys.of(
+                WrittenRows.decodeKeys(
+                        encodedKeys, stored.shape().order().parts().size()),
+                encodedKeys.size());
         var hasRow = new boolean[keys.size()];
-        KeyedCursor found = rows(state).lookup(keys, new BitSet(), WorkContext.ofQuery(_ -> {}));
+        KeyedCursor found = stored.lookup(keys, new BitSet(), WorkContext.ofQuery(_ -> {}));
         for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
             for (int row = 0; row < rows.size(); row++) {
                 hasRow[found.keyIndexes()[row]] = true;

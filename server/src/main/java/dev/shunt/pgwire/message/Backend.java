@@ -6,6 +6,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Builds messages for a client, and sends them when enough have gathered or on {@link #flush}. A message that is begun
@@ -20,6 +25,11 @@ public final class Backend {
 
     /** Where the last whole message ends. */
     private int complete;
+
+    /** The place of a message whose one text is not known yet. Nothing is sent unasked while there are any. */
+    private record Gap(int offset, char type, Supplier<Optional<String>> text) {}
+
+    private final List<Gap> gaps = new ArrayList<>();
 
     public Backend(OutputStream output) {
         this.output = output;
@@ -55,11 +65,55 @@ public final class Backend {
     }
 
     public void end() {
-        buffer.putInt(complete + 1, buffer.position() - complete - 1);
-        complete = buffer.position();
-        if (complete >= SEND_AT_BYTES) {
+        seal();
+        if (isFull() && (gaps.isEmpty() || gaps.getLast().text.get().isPresent())) {
             flush();
         }
+    }
+
+    /** A message of one text, which must be known by the next {@link #flush}. Such texts become known in their order. */
+    public void later(char type, Supplier<Optional<String>> text) {
+        Optional<String> known = text.get();
+        if (known.isPresent()) {
+            begin(type).string(known.get()).end();
+        } else {
+            gaps.add(new Gap(complete, type, text));
+        }
+    }
+
+    /** Whether it would have sent its messages, but for a text that is not known. */
+    public boolean isFull() {
+        return complete >= SEND_AT_BYTES;
+    }
+
+    /** Puts in the texts that were left for later. If one is still unknown, it is dropped with all that follows it. */
+    public void closeGaps() {
+        if (gaps.isEmpty()) {
+            return;
+        }
+        byte[] others = Arrays.copyOf(buffer.array(), complete);
+        int copied = 0;
+        int end = others.length;
+        buffer.clear();
+        for (Gap gap : gaps) {
+            Optional<String> text = gap.text.get();
+            if (text.isEmpty()) {
+                end = gap.offset;
+                break;
+            }
+            complete = room(gap.offset - copied)
+                    .put(others, copied, gap.offset - copied)
+                    .position();
+            copied = gap.offset;
+            begin(gap.type).string(text.get()).seal();
+        }
+        complete = room(end - copied).put(others, copied, end - copied).position();
+        gaps.clear();
+    }
+
+    private void seal() {
+        buffer.putInt(complete + 1, buffer.position() - complete - 1);
+        complete = buffer.position();
     }
 
     /** The bare letter that answers a request for encryption. */
@@ -69,6 +123,7 @@ public final class Backend {
     }
 
     public void flush() {
+        closeGaps();
         try {
             output.write(buffer.array(), 0, complete);
         } catch (IOException e) {

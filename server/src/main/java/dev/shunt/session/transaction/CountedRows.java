@@ -5,6 +5,7 @@ import dev.shunt.database.Counts;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Database.TableKeys;
 import dev.shunt.database.RowLocks;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The rows that a transaction's DELETEs by key have counted, so that no other counts them too.
@@ -60,36 +60,37 @@ final class CountedRows {
         return locks.isPresent();
     }
 
-    /** For the rows that the transaction has written itself. Left until its commit, they would be locked out of order. */
-    void lock(Store.Table table, List<byte[]> keys) {
-        locks = locks.or(() -> Optional.of(database.rowLocks()));
-        var _ = cancellation.interruptibly(() -> {
-            locks.orElseThrow().lock(table.id(), keys);
-            return true;
-        });
-    }
-
-    /** Those that have rows stay locked. So do {@code ownKeys}, which are taken in the same step, lest two statements deadlock. */
-    FoundKeys lockAndFind(Store.Table table, List<byte[]> keys, List<byte[]> ownKeys) {
-        locks = locks.or(() -> Optional.of(database.rowLocks()));
-        List<byte[]> all = Stream.concat(keys.stream(), ownKeys.stream()).toList();
-        List<byte[]> unwanted = keys;
+    /**
+     * Locks keys, and looks some of them up. Those that are then found to have no row do not stay locked. The others are of rows that the
+     * transaction has written itself: left until its commit, they would be locked out of order.
+     */
+    FoundKeys lockAndFind(List<TableKeys> toLock, List<TableKeys> toFind) {
+        RowLocks held = locks.orElseGet(database::rowLocks);
+        locks = Optional.of(held);
+        FoundKeys found = null;
         try {
-            FoundKeys found = cancellation.interruptibly(() -> {
-                locks.orElseThrow().lock(table.id(), all);
-                FoundKeys first = database.findKeys(table, keys);
-                // That can take long, as behind a large load. The client has heard nothing yet, so it can take its turn
-                // again.
-                return locks.orElseThrow().renew(table.id(), all) ? database.findKeys(table, keys) : first;
+            found = cancellation.interruptibly(() -> {
+                if (toFind.isEmpty()) {
+                    held.lock(toLock);
+                    return new FoundKeys(CommitPoint.START, new boolean[0]);
+                }
+                FoundKeys first = database.lockAndFind(held, toLock, toFind);
+                // That can take long, as behind a large load. The client has heard nothing, so it can queue again.
+                return held.renew(toLock) ? database.findKeys(toFind) : first;
             });
-            unwanted = IntStream.range(0, keys.size())
-                    .filter(i -> !found.present()[i])
-                    .mapToObj(keys::get)
-                    .toList();
             return found;
         } finally {
-            if (!unwanted.isEmpty()) {
-                locks.orElseThrow().unlock(table.id(), unwanted);
+            int place = 0;
+            for (TableKeys some : toFind) {
+                var unwanted = new ArrayList<byte[]>();
+                for (byte[] key : some.keys()) {
+                    if (found == null || !found.present()[place++]) {
+                        unwanted.add(key);
+                    }
+                }
+                if (!unwanted.isEmpty()) {
+                    held.unlock(some.table().id(), unwanted);
+                }
             }
         }
     }

@@ -73,7 +73,7 @@ public final class OwnRows {
         return Arrays.copyOf(version.getKey(), version.getKey().length - Long.BYTES);
     }
 
-    private static boolean startsWith(byte[] key, byte[] prefix) {
+    static boolean startsWith(byte[] key, byte[] prefix) {
         return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }
 }

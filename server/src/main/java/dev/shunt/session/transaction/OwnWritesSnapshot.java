@@ -1,19 +1,13 @@
 package dev.shunt.session.transaction;
 
-import dev.shunt.database.CommitPoint;
-import dev.shunt.database.Freeze;
-import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.KeyCodec;
-import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +23,7 @@ import java.util.Optional;
  * <p>A view that is computed on read scans the same store as its table. Were that store patched, such views would show
  * the changes and stored views would not. So each changed table is given an alias of its store, and only that is patched.
  */
-final class OwnWritesSnapshot implements Snapshot {
+final class OwnWritesSnapshot implements SnapshotOver {
     private final Snapshot committed;
     private final Map<StoreId, OwnRows> ownRows;
     private final long horizon;
@@ -64,8 +58,8 @@ final class OwnWritesSnapshot implements Snapshot {
     }
 
     @Override
-    public CommitPoint point() {
-        return committed.point();
+    public Snapshot base() {
+        return committed;
     }
 
     @Override
@@ -80,21 +74,6 @@ final class OwnWritesSnapshot implements Snapshot {
     }
 
     @Override
-    public List<SetAside> setAside() {
-        return committed.setAside();
-    }
-
-    @Override
-    public Optional<Freeze> freeze() {
-        return committed.freeze();
-    }
-
-    @Override
-    public List<RowFailure> failures() {
-        return committed.failures();
-    }
-
-    @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         if (flow.source() instanceof Source.Stored(StoreId id) && storeByAlias.containsKey(id)) {
             return new PatchedScan(storeByAlias.get(id), flow, keyPrefix);
@@ -102,17 +81,11 @@ final class OwnWritesSnapshot implements Snapshot {
         return committed.scan(flow, keyPrefix);
     }
 
-    @Override
-    public void close() {
-        committed.close();
-    }
-
     /** The committed rows whose keys the transaction has not changed, then its own rows. A table's row counts once. */
     private final class PatchedScan implements RowCursor {
         private final OwnRows changes;
-        private final Evaluator filter;
-        private final List<Evaluator> columns;
-        private final Iterator<byte[]> written;
+        private final int width;
+        private final Iterator<Object[]> written;
 
         /** The flow's columns, followed by the key. */
         private final RowCursor stored;
@@ -121,10 +94,11 @@ final class OwnWritesSnapshot implements Snapshot {
 
         PatchedScan(Store.Table store, Flow flow, List<Object> keyPrefix) {
             changes = ownRows.get(store.id());
-            filter = Evaluator.lenient(flow.filter());
-            columns = flow.columns().stream().map(Evaluator::lenient).toList();
+            width = flow.columns().size();
             written = changes.rows(KeyCodec.encode(keyPrefix), horizon)
                     .map(Map.Entry::getValue)
+                    .map(new WrittenRowReader(store, flow)::read)
+                    .flatMap(Optional::stream)
                     .iterator();
             var withKey = new ArrayList<>(flow.columns());
             for (int slot : store.keyColumns()) {
@@ -141,20 +115,12 @@ final class OwnWritesSnapshot implements Snapshot {
                 Object[] row = stored.next();
                 if (row == null) {
                     storedEnded = true;
-                } else if (changes.latest(KeyCodec.encode(Arrays.copyOfRange(row, columns.size(), row.length)), horizon)
+                } else if (changes.latest(KeyCodec.encode(Arrays.copyOfRange(row, width, row.length)), horizon)
                         == null) {
-                    return Arrays.copyOf(row, columns.size());
+                    return Arrays.copyOf(row, width);
                 }
             }
-            while (written.hasNext()) {
-                Object[] slots = RowCodec.decode(written.next());
-                if (filter.test(slots)) {
-                    return columns.stream()
-                            .map(column -> column.evaluate(slots))
-                            .toArray();
-                }
-            }
-            return null;
+            return written.hasNext() ? written.next() : null;
         }
 
         @Override

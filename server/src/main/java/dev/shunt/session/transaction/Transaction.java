@@ -14,7 +14,6 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +41,9 @@ public final class Transaction {
     /** A load that reserves its place holds up other writers, so plain tries come first. */
     private static final int REFUSALS_BEFORE_LOAD = 4;
 
+    /** Of keys. So many make a round trip worth its while, and take little memory. */
+    private static final long MOST_UNCOUNTED_BYTES = 8 << 10;
+
     private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
@@ -55,6 +58,7 @@ public final class Transaction {
     private boolean readsBackup;
     private WriteBuffer buffer;
     private final CountedRows counted;
+    private UncountedDeletions uncounted = new UncountedDeletions();
     private boolean lastLoadMiscounted;
     private boolean manyRowsConflicted;
 
@@ -115,7 +119,7 @@ public final class Transaction {
 
     /** Whether discarding it would lose nothing that a statement has done. */
     public boolean isUntouched() {
-        return held == null && !hasWrites() && !counted.hasLooked();
+        return held == null && !hasWrites() && !counted.hasLooked() && uncounted.isEmpty();
     }
 
     public boolean hasWrites() {
@@ -144,6 +148,34 @@ public final class Transaction {
     /** Covers all acknowledged writes, as one that it missed would be a certain conflict. */
     public Snapshot snapshotForWrite() {
         return holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed();
+    }
+
+    /**
+     * As {@link #snapshotForWrite}, for a statement that reads no rows but these. It waits for no epoch. Empty if it would have to, or if the
+     * statement's catalog is out of date.
+     *
+     * @param inTurn as for {@link Database#findRows}
+     */
+    public Optional<KeyedSnapshot> snapshotOf(NamedRows rows, boolean inTurn) {
+        if (holdsSnapshot()) {
+            return Optional.empty();
+        }
+        Optional<Database.LatestRows> found =
+                cancellation.interruptibly(() -> database.findRows(rows.encoded(), inTurn));
+        if (found.isPresent() && !found.get().published().catalog().equals(rows.catalog())) {
+            found.get().published().close();
+            return Optional.empty();
+        }
+        found.ifPresent(latest -> hasSeen(rows.table().store().id(), latest.point()));
+        return found.map(latest -> new KeyedSnapshot(rows, latest));
+    }
+
+    Database database() {
+        return database;
+    }
+
+    Cancellation cancellation() {
+        return cancellation;
     }
 
     /** These names, and those that earlier statements have read from a held snapshot within a large load. */
@@ -255,48 +287,67 @@ public final class Transaction {
         }
     }
 
-    /** Writes deletions of distinct keys, and counts the rows that they find after all acknowledged writes and its own. */
-    public long delete(Store.Table table, List<RowChange> deletions) {
+    /**
+     * Deletes distinct keys, and counts the rows that they find after all acknowledged writes and its own. That takes a round trip, so it is
+     * left until {@link #countDeletions}, which must come before anything but another blind write.
+     */
+    public void delete(Store.Table table, List<RowChange> deletions, RowCount count) {
+        deletions.forEach(this::countEarlierDeletionOf);
         Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
-        var unknown = new ArrayList<RowChange>();
-        var ownKeys = new ArrayList<byte[]>();
         for (RowChange deletion : deletions) {
-            Optional<byte[]> own = uncommitted.map(changed -> changed.latest(deletion.key(), buffer.size()));
-            if (own.isEmpty()) {
-                unknown.add(deletion);
-            } else if (own.get().length > 0) {
+            byte[] own = uncommitted.isEmpty() ? null : uncommitted.get().latest(deletion.key(), buffer.size());
+            if (own != null && own.length > 0) {
                 write(deletion);
-                ownKeys.add(deletion.key());
+                count.add();
+            }
+            if (own == null || own.length > 0) {
+                uncounted.add(new UncountedDeletions.Deletion(table, deletion, count), own != null);
             }
         }
-        if (unknown.isEmpty() && !ownKeys.isEmpty()) {
-            counted.lock(table, ownKeys);
+        if (uncounted.bytes() >= MOST_UNCOUNTED_BYTES) {
+            countDeletions();
         }
-        return ownKeys.size() + (unknown.isEmpty() ? 0 : deleteCommitted(table, unknown, ownKeys));
     }
 
-    private long deleteCommitted(Store.Table table, List<RowChange> deletions, List<byte[]> ownKeys) {
-        Database.FoundKeys found = counted.lockAndFind(
-                table, deletions.stream().map(RowChange::key).toList(), ownKeys);
-        long rows = 0;
-        for (int i = 0; i < deletions.size(); i++) {
-            RowChange deletion = deletions.get(i);
-            if (held != null) {
-                // With a snapshot held, every write depends on its key anyway.
-                write(deletion);
-            } else if (found.present()[i]) {
-                counted.add(new CountedRows.Count(buffer.size(), table, deletion.key(), found.point()));
-                write(deletion);
-            }
-            rows += found.present()[i] ? 1 : 0;
+    public boolean hasUncountedDeletions() {
+        return !uncounted.isEmpty();
+    }
+
+    /** If it throws, the first DELETE that had no count yet has failed, and all that followed it must be rolled back. */
+    public void countDeletions() {
+        if (uncounted.isEmpty()) {
+            return;
         }
-        if (rows < deletions.size()) {
-            // A key without a row is not written, so that one which comes meanwhile stays. Reads must not show its old
-            // one.
-            lastCommit = Collections.max(List.of(lastCommit, found.point()));
-            lastWrites.put(table.id(), lastCommit);
+        UncountedDeletions due = uncounted;
+        uncounted = new UncountedDeletions();
+        due.count(counted, this::deleteCommitted);
+    }
+
+    private void deleteCommitted(UncountedDeletions.Deletion deletion, boolean hasRow, CommitPoint point) {
+        if (held != null) {
+            // With a snapshot held, every write depends on its key anyway.
+            write(deletion.change());
+        } else if (hasRow) {
+            counted.add(new CountedRows.Count(
+                    buffer.size(), deletion.table(), deletion.change().key(), point));
+            write(deletion.change());
         }
-        return rows;
+        if (!hasRow) {
+            // It is not written, so that a row which comes meanwhile stays. Reads must not show its old one.
+            hasSeen(deletion.table().id(), point);
+        }
+    }
+
+    private void hasSeen(StoreId table, CommitPoint point) {
+        lastCommit = Collections.max(List.of(lastCommit, point));
+        lastWrites.put(table, lastCommit);
+    }
+
+    /** Changes of different keys may pass each other, but not those of one. */
+    private void countEarlierDeletionOf(RowChange change) {
+        if (uncounted.hasKeyOf(change)) {
+            countDeletions();
+        }
     }
 
     public void write(RowChange change) {
@@ -313,6 +364,7 @@ public final class Transaction {
     private void add(RowChange change) {
         Supervision.nextRow();
         cancellation.check();
+        countEarlierDeletionOf(change);
         buffer.add(change);
         if (held != null) {
             // The client may have worked this row out from what it read, so the first of two writers must win.
@@ -350,12 +402,29 @@ public final class Transaction {
     /** Ends the transaction, whatever the outcome. If it was refused, so that it may be run again, gives the reason. */
     public Optional<SqlException> commit() {
         try {
+            countDeletions();
+        } catch (RuntimeException e) {
+            discard();
+            throw e;
+        }
+        // Only a commit shows that a DELETE which found nothing has looked in the live table.
+        if (!hasWrites() && !counted.hasLooked()) {
+            discard();
+            return Optional.empty();
+        }
+        return commitBy(() -> counted.commit(buffer, List.copyOf(tables.values())));
+    }
+
+    /** Empty if they have become a load. */
+    Optional<List<RowChange>> changesInMemory() {
+        return buffer.changesInMemory();
+    }
+
+    /** As {@link #commit}, where {@code sender} sees to it that the changes are sent. */
+    Optional<SqlException> commitBy(Supplier<Database.Outcome> sender) {
+        try {
             releaseSnapshots();
-            // Only a commit shows that a DELETE which found nothing has looked in the live table.
-            if (!hasWrites() && !counted.hasLooked()) {
-                return Optional.empty();
-            }
-            Database.Outcome outcome = send();
+            Database.Outcome outcome = send(sender);
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
             conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
             lastLoadMiscounted = buffer.load().isPresent()
@@ -429,6 +498,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
+            uncounted = new UncountedDeletions();
             counted.clear();
             memory.releaseAll();
         }
@@ -480,9 +550,9 @@ public final class Transaction {
         return cancellation.interruptibly(() -> database.latestSnapshot(lastCommit, true));
     }
 
-    private Database.Outcome send() {
+    private static Database.Outcome send(Supplier<Database.Outcome> sender) {
         try {
-            return counted.commit(buffer, List.copyOf(tables.values()));
+            return sender.get();
         } catch (SqlException e) {
             throw e;
         } catch (RuntimeException e) {

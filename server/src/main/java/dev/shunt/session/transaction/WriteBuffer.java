@@ -74,6 +74,10 @@ public final class WriteBuffer implements AutoCloseable {
         return load;
     }
 
+    Optional<List<RowChange>> changesInMemory() {
+        return load.isPresent() ? Optional.empty() : Optional.of(changes);
+    }
+
     /** A place to roll back to: so many changes and reads. */
     record Mark(long changes, long reads) {}
 

@@ -2,6 +2,7 @@ package dev.shunt.session.write;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.session.transaction.RowCount;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.value.RowCodec;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The rows that one statement has written: their number, and what RETURNING makes of them. */
 public final class Affected {
@@ -19,7 +21,7 @@ public final class Affected {
     private final Optional<BoundStatement.Returning> returning;
     private final RowExpressions returned;
     private final List<byte[]> encodedRows = new ArrayList<>();
-    private long count;
+    private final RowCount count = new RowCount();
     private long widestBytes;
 
     /** {@code verb} is the command tag without its count. */
@@ -36,7 +38,7 @@ public final class Affected {
     }
 
     void add(Object[] row) {
-        count++;
+        count.add();
         if (returning.isPresent()) {
             Object[] values = returned.apply(row);
             widestBytes = Math.max(widestBytes, MemoryAllowance.sizeOf(values));
@@ -47,8 +49,8 @@ public final class Affected {
     }
 
     /** For rows that are not at hand, in a statement that returns none. */
-    void count(long rows) {
-        count += rows;
+    RowCount count() {
+        return count;
     }
 
     /** Takes the room in which the returned rows can be sent, one after another. */
@@ -56,8 +58,10 @@ public final class Affected {
         MemoryAllowance.reserveToSend(widestBytes);
     }
 
-    public String tag() {
-        return tag(count);
+    /** Empty while the rows have not been counted. */
+    public Optional<String> tag() {
+        OptionalLong rows = count.rows();
+        return rows.isPresent() ? Optional.of(tag(rows.getAsLong())) : Optional.empty();
     }
 
     /** For a part of the rows that it returns. */

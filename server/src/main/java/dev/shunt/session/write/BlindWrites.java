@@ -34,7 +34,7 @@ public final class BlindWrites {
     /** Empty, with nothing written, if the statement has to read. */
     public Optional<Affected> attempt(BoundStatement statement) {
         if (statement instanceof BoundStatement.Insert insert && overwrites(insert)) {
-            return givenRows(insert.rows()).map(rows -> insert(insert, rows));
+            return givenRows(insert.rows(), parameters).map(rows -> insert(insert, rows));
         } else if (statement instanceof BoundStatement.Delete delete
                 && delete.returning().isEmpty()
                 && delete.rows() instanceof Relation.Filter(Relation.Scan _, Expression condition)) {
@@ -43,7 +43,7 @@ public final class BlindWrites {
         return Optional.empty();
     }
 
-    private static boolean overwrites(BoundStatement.Insert insert) {
+    static boolean overwrites(BoundStatement.Insert insert) {
         return switch (insert.onConflict()) {
             case OnConflict.Overwrite _ -> true;
             case OnConflict.DoNothing _ -> false;
@@ -67,16 +67,16 @@ public final class BlindWrites {
         return fixedWidth || !type.hasInexactEquality();
     }
 
-    private Optional<Stream<Object[]>> givenRows(Relation rows) {
+    static Optional<Stream<Object[]>> givenRows(Relation rows, List<Object> parameters) {
         return switch (rows) {
-            case Relation.Values values -> Optional.of(values.rows().stream().map(this::evaluate));
+            case Relation.Values values -> Optional.of(values.rows().stream().map(row -> evaluate(row, parameters)));
             case Relation.Project(Relation input, List<Expression> columns) ->
-                givenRows(input).map(given -> given.map(new RowExpressions(columns, parameters)::apply));
+                givenRows(input, parameters).map(given -> given.map(new RowExpressions(columns, parameters)::apply));
             default -> Optional.empty();
         };
     }
 
-    private Object[] evaluate(List<Expression> expressions) {
+    private static Object[] evaluate(List<Expression> expressions, List<Object> parameters) {
         var row = new Object[expressions.size()];
         for (int i = 0; i < row.length; i++) {
             row[i] = RowExpressions.valueOf(expressions.get(i), parameters);
@@ -113,7 +113,7 @@ public final class BlindWrites {
             }
         }
         Store.Table table = catalog.tables().get(delete.table().name()).store();
-        affected.count(transaction.delete(table, deletions));
+        transaction.delete(table, deletions, affected.count());
         return affected;
     }
 

@@ -39,6 +39,14 @@ final class NamedKeys {
                 .map(Choices::rows);
     }
 
+    /** The same for a condition that may say more of other columns, as in {@code id = 1 AND version = 7}. */
+    static Optional<List<Object[]>> allowedBy(Expression condition, TableDefinition table, List<Object> parameters) {
+        List<Expression> ofKey = Expressions.conjuncts(condition).stream()
+                .filter(part -> Expressions.columns(part).stream().allMatch(table.primaryKey()::contains))
+                .toList();
+        return of(Expressions.and(ofKey), table, parameters);
+    }
+
     private Optional<Choices> choices(Expression condition) {
         if (!(condition instanceof Expression.Call(Function function, List<Expression> arguments, Type _))) {
             return Optional.empty();

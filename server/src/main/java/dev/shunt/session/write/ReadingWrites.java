@@ -105,7 +105,7 @@ public final class ReadingWrites {
     }
 
     /** Whether each row comes once and keeps its key, so that no key need be remembered. */
-    private static boolean isInPlace(BoundStatement.Update update) {
+    static boolean isInPlace(BoundStatement.Update update) {
         int width = update.table().columns().size();
         return update.rows() instanceof Relation.Project(Relation input, List<Expression> columns)
                 && (input instanceof Relation.Scan || input instanceof Relation.Filter(Relation.Scan _, Expression _))

@@ -157,8 +157,9 @@ class LiteralWriteBinderTest {
         try {
             BoundStatement bound = binding.get();
             Optional<Affected> affected = new BlindWrites(transaction, catalog, values).attempt(bound);
+            transaction.countDeletions();
             if (!transaction.hasWrites()) {
-                return affected.map(Affected::tag).orElse("has to read");
+                return affected.flatMap(Affected::tag).orElse("has to read");
             }
             assertThat(transaction.commit()).isEmpty();
             return bound.parameterTypes()

@@ -2,6 +2,7 @@ package dev.shunt.session.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.database.Database;
 import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
@@ -30,7 +31,8 @@ class CountedRowsTest {
     private Outcome delete() {
         writeAgain();
         var counted = new CountedRows(database, new Cancellation(), _ -> {});
-        FoundKeys found = counted.lockAndFind(table, List.of(KEY), List.of());
+        List<Database.TableKeys> keys = List.of(new Database.TableKeys(table, List.of(KEY)));
+        FoundKeys found = counted.lockAndFind(keys, keys);
         counted.add(new CountedRows.Count(0, table, KEY, found.point()));
         database.beforeCommit(this::writeAgain);
         try (var buffer = new WriteBuffer(database, _ -> {}, 1 << 20)) {
