@@ -7,6 +7,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.codec.Codec;
+import dev.shunt.codec.ContentHash;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
@@ -88,6 +89,12 @@ final class LocalGraph implements AutoCloseable {
 
     Plan begin(Schema desired, PlanOptions options) {
         Plan plan = plan(planner, live, desired, options);
+        if (live.hasClock() || !plan.next().hasClock()) {
+            assertThat(ContentHash.of(plan))
+                    .as("a plan from remembered work, against one from nothing")
+                    .isEqualTo(ContentHash.of(plan(
+                            new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, options)));
+        }
         assertThat(new Rehearser(live, plan, planner.read(plan.next().sources())).rehearse(Duration.ofSeconds(20)))
                 .as("the rehearsal of a plan that is right")
                 .isInstanceOf(RehearsalOutcome.Passed.class);

@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.clock.ClockedGraph;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
@@ -44,6 +45,14 @@ public final class Planner {
     /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
     public Planner taking(Precautions others) {
         return new Planner(reader, normalizer, others);
+    }
+
+    /** Does ahead of time what the next plan from this version would begin with. It changes no plan. */
+    public void prepareFor(GraphVersion live) {
+        var graph = new ClockedGraph(read(live.sources()), live.sources(), live.catalog(), Instant.now());
+        Set<Identity> stored = Planning.storedIn(live);
+        normalizer.normalize(
+                live.catalog().tables(), graph.graph().views(), new SharedGroups(stored::contains), Set.of());
     }
 
     /** The definitions in some files. For the files that were last planned, nothing is parsed again. */

@@ -54,6 +54,7 @@ final class Planning {
     private final Set<String> stopping;
     private final Precautions precautions;
     private final long retainMillis;
+    private final boolean designsAll;
     private int nextNumber;
 
     /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
@@ -70,6 +71,7 @@ final class Planning {
         this.stopping = stopping;
         this.precautions = precautions;
         this.live = live;
+        this.designsAll = options.fullRefresh() || !stopping.isEmpty() || !precautions.equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
         this.base =
                 new BaseTables(live.catalog().tables(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
@@ -77,7 +79,7 @@ final class Planning {
         this.refreshed = withDescendants(
                 view -> precautions.rebuilt().contains(view.name()) || (options.fullRefresh() && isEdited(view)));
         this.settled = new HashSet<>(SettledViews.of(
-                live, base.tables(), views, () -> liveForms.apply(new SharedGroups(stored()::contains))));
+                live, base.tables(), views, () -> liveForms.apply(new SharedGroups(storedIn(live)::contains))));
         settled.removeAll(refreshed);
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
@@ -86,25 +88,42 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        Designed designed = design(state);
+        var reach = new Reach(live, state.labels(), base.tables(), views);
+        Set<String> neighbours = designsAll ? reach.all() : reach.neighbours();
+        if (!designsAll && !reach.dropsAny() && 2 * reach.changed().size() < neighbours.size()) {
+            Designed few = design(state, reach, reach.changed());
+            if (reach.mayBeContained(few.blueprint.designs())) {
+                int firstFreeNumber = nextNumber;
+                Plan plan = plan(sources, state, few, reach, reach.changed());
+                if (reach.isContained(plan)) {
+                    return plan;
+                }
+                nextNumber = firstFreeNumber;
+            }
+        }
+        return plan(sources, state, design(state, reach, neighbours), reach, neighbours);
+    }
+
+    private Plan plan(List<SourceFile> sources, LiveState state, Designed designed, Reach reach, Set<String> reached) {
         Placed placed = place(state, designed, Set.of());
         Set<Identity> inVain = placed.transition.recomputedInVain();
         if (!inVain.isEmpty()) {
             placed = place(state, designed, inVain);
         }
         Transition transition = placed.transition;
-        GraphVersion next = version(sources, placed.readings, transition);
+
+        GraphVersion next = reach.leavingTheRest(version(sources, placed.readings, transition), reached);
         var report = new StepsByView(live, next, transition, refreshed);
         var changes = new ArrayList<>(base.changes());
         changes.addAll(report.viewChanges());
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
     }
 
-    private Designed design(LiveState state) {
+    private Designed design(LiveState state, Reach reach, Set<String> reached) {
         PlanningLimit.release();
         var blueprint = new Blueprint(state, changes());
         while (true) {
-            Map<String, Reading> readings = design(blueprint, state);
+            Map<String, Reading> readings = design(blueprint, state, reach, reached);
             Optional<Blueprint> next = blueprint.nextAttempt();
             if (next.isEmpty()) {
                 return new Designed(blueprint, readings);
@@ -129,7 +148,7 @@ final class Planning {
         readings.replaceAll((_, reading) -> new Reading(
                 reading.fields,
                 placer.bind(reading.edges),
-                reading.checks.stream().map(placer::bind).toList()));
+                reading.checks.stream().map(placer::bind).distinct().toList()));
         return new Placed(
                 readings,
                 placer.transition(
@@ -160,14 +179,14 @@ final class Planning {
         return nextNumber++;
     }
 
-    private Set<Identity> stored() {
+    static Set<Identity> storedIn(GraphVersion live) {
         return live.labels().stream()
                 .flatMap(label -> Stream.of(label.id(), label.id().outlineAlone()))
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
     private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
-        Set<Identity> stored = stored();
+        Set<Identity> stored = storedIn(live);
         var sharing = new SharedGroups(stored::contains);
         List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing, precautions.asWritten());
         Set<String> changed = withOtherRows(normal);
@@ -217,7 +236,7 @@ final class Planning {
     }
 
     /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */
-    private Map<String, Reading> design(Blueprint blueprint, LiveState state) {
+    private Map<String, Reading> design(Blueprint blueprint, LiveState state, Reach reach, Set<String> reached) {
         var readings = new LinkedHashMap<String, Reading>();
         base.tables()
                 .forEach((name, table) -> readings.put(
@@ -235,6 +254,9 @@ final class Planning {
             if (settled.contains(view.name())) {
                 edges = state.edgesOf(view.name());
                 checks.addAll(live.catalog().relations().get(view.name()).checks());
+            } else if (!reached.contains(view.name())) {
+                edges = state.edgesOf(view.name());
+                checks.addAll(reach.checksOf(view));
             } else {
                 edges = blueprint.read(view.name(), view.block());
                 for (NormalView.Hazard hazard : view.hazards()) {

@@ -35,7 +35,11 @@ public record Label(
 
     /** Whether the two differ at most in their view. */
     public boolean hasContentsOf(Label other) {
-        return other.equals(new Label(store, id, other.view, grouped, indexed, columns));
+        return other.equals(of(other.view));
+    }
+
+    public Label of(String otherView) {
+        return new Label(store, id, otherView, grouped, indexed, columns);
     }
 
     OptionalInt find(Identity content) {
