@@ -157,6 +157,25 @@ class WrongRowsIT {
     }
 
     @Test
+    void aPlanThatFailsItsRehearsalWhileItIsBuiltNeverGoesLive() {
+        String added =
+                GRAPH + "CREATE MATERIALIZED VIEW by_kind AS SELECT kind, min(id) %s AS n FROM sales GROUP BY kind";
+        cluster.apply(GRAPH + "CREATE MATERIALIZED VIEW ids AS SELECT id FROM parts", "--retain", "0");
+        long version = cluster.status().liveVersion();
+        String wrong = cluster.graph(added.formatted(MISREAD)).toString();
+
+        Result applied = cluster.shunt("apply", wrong, "--yes");
+
+        assertThat(applied.exit()).as("%s", applied).isEqualTo(Exit.ROLLED_BACK);
+        assertThat(applied.out()).contains("every plan for this change gave a wrong answer for by_kind");
+        assertThat(cluster.shunt("apply", wrong, "--yes").exit()).isEqualTo(Exit.REFUSED);
+        assertThat(cluster.status().liveVersion()).isEqualTo(version);
+        cluster.apply(GRAPH, "--retain", "0");
+        assertThat(cluster.shunt("apply", wrong, "--yes", "--window", "1h").exit())
+                .isEqualTo(Exit.REFUSED);
+    }
+
+    @Test
     void norDoesItIfTheCoordinatorDiesInTheCheck(@TempDir Path ownFolder) throws IOException, SQLException {
         try (var three = LocalCluster.start(launcher, ownFolder, 3)) {
             load(three);

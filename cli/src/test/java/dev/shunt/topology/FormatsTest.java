@@ -126,7 +126,11 @@ class FormatsTest {
         SortedSet<String> lines = RecordShapes.of(
                 level,
                 Stream.concat(
-                                Stream.of("ledger.Entry", "ledger.Ledger$Saved", "storage.disk.CheckpointManifest"),
+                                Stream.of(
+                                        "ledger.Entry",
+                                        "ledger.Entry$Abridged",
+                                        "ledger.Ledger$Saved",
+                                        "storage.disk.CheckpointManifest"),
                                 POSITIONS.stream())
                         .map(FormatsTest::named));
         Object[] row = {

@@ -4,12 +4,24 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
 /** Reads what a client sent. Parts of a request go into the log, where a null would be met again in every replay. */
 public final class Requests {
+    private static final ClassValue<Map<String, RecordComponent>> COMPONENTS = new ClassValue<>() {
+        @Override
+        protected Map<String, RecordComponent> computeValue(Class<?> type) {
+            var byName = new LinkedHashMap<String, RecordComponent>();
+            for (RecordComponent component : type.getRecordComponents()) {
+                byName.put(component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT), component);
+            }
+            return byName;
+        }
+    };
+
     private Requests() {}
 
     /** @throws SqlException unless all is there, at any depth, but for what is declared as optional */
@@ -33,10 +45,9 @@ public final class Requests {
             case Collection<?> parts -> parts.forEach(part -> requireWhole(part, path + "[]"));
             case Map<?, ?> parts -> parts.forEach((key, part) -> requireWhole(part, path + "." + key));
             case Record whole -> {
-                for (RecordComponent component : whole.getClass().getRecordComponents()) {
-                    String name = component.getName().replaceAll("([A-Z])", "_$1");
-                    requireWhole(valueOf(component, whole), path + "." + name.toLowerCase(Locale.ROOT));
-                }
+                COMPONENTS
+                        .get(whole.getClass())
+                        .forEach((name, component) -> requireWhole(valueOf(component, whole), path + "." + name));
             }
             default -> {}
         }

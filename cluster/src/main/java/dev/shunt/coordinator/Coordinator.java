@@ -11,6 +11,7 @@ import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.migration.Admissions;
 import dev.shunt.coordinator.migration.BulkFallback;
 import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.LateRehearsals;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.QueueRunner;
@@ -67,6 +68,7 @@ final class Coordinator {
     private final LoadKeeper loads;
     private final ReadPoints reads;
     private final Layouts layouts;
+    private final Admissions admissions;
     private final Migrations migrations;
     private final QueueRunner queue;
     private final SetAsideRebuilds rebuilds;
@@ -93,8 +95,10 @@ final class Coordinator {
         loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
-        var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
-        migrations = new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), reader));
+        var rehearsals = new LateRehearsals(term, surroundings.planner());
+        admissions = new Admissions(term, surveyor, surroundings.planner(), rehearsals, surroundings.background());
+        migrations =
+                new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), rehearsals, reader));
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
@@ -243,6 +247,7 @@ final class Coordinator {
         }
         fallback.review();
         retention.review();
+        admissions.review();
         layouts.review();
         monitor.review();
         generations.review(reads.isWaitingForWrites());

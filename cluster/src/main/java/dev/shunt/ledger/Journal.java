@@ -236,12 +236,17 @@ public record Journal(
                 .map(ended -> with(running, queue.without(migration), history.with(ended)));
     }
 
+    /** Whether the plan was made from the very version that is live. Whatever alters that also takes one of these numbers. */
+    boolean isBasisOf(Step.BeginMigration step) {
+        return step.firstFreeNumber() == firstFreeNumber
+                && step.migration().plan().next().number() == live.number() + 1;
+    }
+
     /** Void if the plan was made from another version, or a migration that it overlaps has begun since. */
     Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
         Migration migration = step.migration();
         if (!isDue(migration.id(), migration.submission())
-                || step.firstFreeNumber() != firstFreeNumber
-                || migration.plan().next().number() != live.number() + 1
+                || !isBasisOf(step)
                 || running.stream()
                         .anyMatch(other -> migration.claim().blockedBy(other).isPresent())) {
             return Optional.empty();
@@ -291,6 +296,7 @@ public record Journal(
             var restart = new Restart(
                     step.reason(),
                     step.awaitsAgreement(),
+                    step.failedRehearsal(),
                     committed,
                     generation,
                     migration.pacing().allowedRowsPerSecond(),

@@ -387,7 +387,7 @@ public final class Ledger implements LogApplier {
 
     @Override
     public byte[] apply(long term, byte[] bytes) {
-        Entry entry = Entry.decode(bytes);
+        Entry entry = Entry.decode(bytes, state.journal());
         synchronized (this) {
             ClusterState before = state;
             boolean wasLoading = hasLargeLoad();

@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param windowMillis its budget's, less the way back from a rebuild, which later migrations must leave it room to keep
  * @param options what it was asked for with, in case it must be planned again
  * @param unrehearsed the views to compare on real keys before the swap. Absent if there are none
+ * @param awaitsRehearsal whether it began without one, and must pass one before the swap
  */
 public record Migration(
         long id,
@@ -44,7 +45,8 @@ public record Migration(
         Optional<Long> windowMillis,
         long startedAtMillis,
         PlanOptions options,
-        Optional<List<String>> unrehearsed) {
+        Optional<List<String>> unrehearsed,
+        boolean awaitsRehearsal) {
     /** One that leaves no view to be compared on real keys. */
     public Migration(
             long id,
@@ -72,7 +74,8 @@ public record Migration(
                 windowMillis,
                 startedAtMillis,
                 options,
-                Optional.empty());
+                Optional.empty(),
+                false);
     }
 
     public String author() {
@@ -104,7 +107,26 @@ public record Migration(
                 windowMillis,
                 startedAtMillis,
                 options,
-                unrehearsed);
+                unrehearsed,
+                awaitsRehearsal);
+    }
+
+    Migration with(Plan other) {
+        return new Migration(
+                id,
+                submission,
+                other,
+                footprint,
+                edits,
+                undoes,
+                estimate,
+                pacing,
+                reservedDiskBytes,
+                windowMillis,
+                startedAtMillis,
+                options,
+                unrehearsed,
+                awaitsRehearsal);
     }
 
     /** One that begins again is estimated at full pace, though it keeps its share of the cluster. */

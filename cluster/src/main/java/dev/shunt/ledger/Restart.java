@@ -2,12 +2,14 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
+import dev.shunt.rehearsal.WrongView;
 import java.util.Optional;
 
 /**
  * Marks a queued migration that had begun, and has lost what it built. It was admitted, so it begins again.
  *
  * @param reason for people
+ * @param failedRehearsal present if its plan gave wrong rows, so that the next must take precautions
  * @param awaitsAgreement whether it must wait until all leaders of shards have the same semantics
  * @param after the end of the log then. It holds any write that was too much for the migration's stores
  * @param generation the first in which the shards have nothing of the earlier plan
@@ -17,6 +19,7 @@ import java.util.Optional;
 public record Restart(
         String reason,
         boolean awaitsAgreement,
+        Optional<WrongView> failedRehearsal,
         CommitPoint after,
         long generation,
         Optional<Double> allowedRowsPerSecond,

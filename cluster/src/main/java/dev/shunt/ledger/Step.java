@@ -5,14 +5,17 @@ import dev.shunt.database.SetAside;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Plan;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.rehearsal.WrongView;
 import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
+import java.util.Optional;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
 public sealed interface Step {
@@ -95,7 +98,11 @@ public sealed interface Step {
     /** Ends a queued migration that was refused when its turn came, or had nothing left to do. */
     record Dequeue(long migration, Phase outcome, String detail, long atMillis) implements Step {}
 
-    record BeginMigration(Migration migration, int firstFreeNumber) implements Step {}
+    record BeginMigration(Migration migration, int firstFreeNumber) implements Step {
+        BeginMigration with(Plan plan) {
+            return new BeginMigration(migration.with(plan), firstFreeNumber);
+        }
+    }
 
     /**
      * Carries a running migration out by another plan, from its start, and ends the generation, so that nothing which was
@@ -107,9 +114,15 @@ public sealed interface Step {
      * Frees a running migration's hidden state, puts it back in the queue under its number, and ends the generation. Views
      * that it had stopped are set aside.
      *
-     * @param awaitsAgreement as in {@link Restart}
+     * @param awaitsAgreement and {@code failedRehearsal} are as in {@link Restart}
      */
-    record Requeue(long migration, String reason, boolean awaitsAgreement, long atMillis) implements Step {
+    record Requeue(
+            long migration, String reason, boolean awaitsAgreement, Optional<WrongView> failedRehearsal, long atMillis)
+            implements Step {
+        public Requeue(long migration, String reason, boolean awaitsAgreement, long atMillis) {
+            this(migration, reason, awaitsAgreement, Optional.empty(), atMillis);
+        }
+
         public Requeue(long migration, String reason, long atMillis) {
             this(migration, reason, false, atMillis);
         }

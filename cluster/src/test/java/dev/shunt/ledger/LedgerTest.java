@@ -189,6 +189,25 @@ class LedgerTest {
     }
 
     @Test
+    void aPlanIsLoggedWithoutWhatIsLiveAndIsVoidOnceThatHasChanged() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        Step.BeginMigration step = plan(ORDERS + TOTALS + "CREATE MATERIALIZED VIEW ids AS SELECT id FROM orders;");
+        var entry = new Entry(TERM, step);
+        Journal basis = ledger.state().journal();
+        byte[] bytes = entry.encode(basis);
+
+        var decoded = (Step.BeginMigration) Entry.decode(bytes, basis).step();
+        assertThat(decoded).isEqualTo(step);
+        assertThat(decoded.migration().plan().next().catalog().relations().get("totals"))
+                .isSameAs(basis.live().catalog().relations().get("totals"));
+
+        migrate(ORDERS, 2);
+        assertThat(Codec.decode(ledger.apply(TERM, bytes), Verdict.class).applied())
+                .isFalse();
+    }
+
+    @Test
     void retainedStateIsNeverFreedUnderAPlanThatCountsOnIt() {
         startGeneration();
         migrate(ORDERS + TOTALS, 1);
@@ -463,7 +482,11 @@ class LedgerTest {
     }
 
     private Verdict apply(long appendedInTerm, Step step) {
-        return Codec.decode(ledger.apply(appendedInTerm, new Entry(TERM, step).encode()), Verdict.class);
+        return Codec.decode(
+                ledger.apply(
+                        appendedInTerm,
+                        new Entry(TERM, step).encode(ledger.state().journal())),
+                Verdict.class);
     }
 
     private void restart() throws IOException {

@@ -57,7 +57,7 @@ public final class NodeFuzzer {
                             .filter(field -> field.getType() == Endpoint.class)
                             .map(NodeFuzzer::endpointIn)
                             .flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                    Stream.of(Entry.class, VersionLayout.Edits.class, Failure.class))
+                    Stream.of(Entry.class, Entry.Abridged.class, VersionLayout.Edits.class, Failure.class))
             .filter(type -> type != Void.class && type != byte[].class)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type, (first, _) -> first, TreeMap::new));
 

@@ -141,9 +141,16 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
 
     /** The stores that are new or have other inputs. Gaining or losing an accumulator does not alter the rest. */
     private static List<StoreId> fedAnew(Dataflow live, Dataflow next) {
-        Circuit before = Lifting.lift(live);
-        Circuit after = Lifting.lift(next);
-        return next.stores().stream()
+        Map<StoreId, Store> old = live.storesById();
+        List<Store> differing = next.stores().stream()
+                .filter(store -> !store.equals(old.get(store.id())))
+                .toList();
+        // A reader that is word for word the same reads other accumulators if those have moved.
+        Set<StoreId> suspects = Downstream.of(differing.stream().map(Store::id).toList(), List.of(next));
+        Set<StoreId> needed = upstreamOf(List.copyOf(suspects), List.of(live, next));
+        Circuit before = Lifting.lift(only(needed, live));
+        Circuit after = Lifting.lift(only(needed, next));
+        return only(suspects, next).stores().stream()
                 .filter(store -> !before.has(store.id())
                         || Part.of(store).stream()
                                 .anyMatch(part -> before.has(part)

@@ -38,6 +38,8 @@ public final class RehearsingPlanner {
      */
     public record Rehearsed(Optional<Plan> safer, List<String> unreached) {}
 
+    public record Verdict(Optional<WrongView> failure, List<String> unreached) {}
+
     private final Planner planner;
     private final GraphVersion live;
     private final Function<Planner, Plan> planning;
@@ -63,21 +65,34 @@ public final class RehearsingPlanner {
         if (plan.tables().isEmpty()) {
             return new Rehearsed(Optional.empty(), List.of());
         }
-        Rehearser rehearser = rehearser(plan);
-        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT)
-                instanceof RehearsalOutcome.Failed failed)) {
-            return new Rehearsed(Optional.empty(), rehearser.unreached());
-        }
-        Optional<Plan> safer = instead(plan, failed);
-        return new Rehearsed(safer, rehearser(safer.orElse(plan)).unreached());
+        Verdict verdict = judge(planner, live, plan);
+        return verdict.failure
+                .map(wrong -> replace(plan, wrong))
+                .orElseGet(() -> new Rehearsed(Optional.empty(), verdict.unreached));
     }
 
-    private Optional<Plan> instead(Plan wrong, RehearsalOutcome.Failed failed) {
+    /** Only rehearses the plan, and looks for no other. */
+    public static Verdict judge(Planner planner, GraphVersion live, Plan plan) {
+        var rehearser = new Rehearser(live, plan, planner.read(plan.next().sources()));
+        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT)
+                instanceof RehearsalOutcome.Failed failed)) {
+            return new Verdict(Optional.empty(), rehearser.unreached());
+        }
         LOG.error(
                 "A rehearsal found a bug in the planner. Please report it with this script, after which {} is wrong: {}\n{}",
                 failed.view(),
                 failed.problem(),
                 failed.reproduction());
+        return new Verdict(Optional.of(new WrongView(failed.view(), failed.problem())), rehearser.unreached());
+    }
+
+    /** For a plan that has failed its rehearsal. */
+    public Rehearsed replace(Plan plan, WrongView failed) {
+        Optional<Plan> safer = instead(plan, failed);
+        return new Rehearsed(safer, rehearser(safer.orElse(plan)).unreached());
+    }
+
+    private Optional<Plan> instead(Plan wrong, WrongView failed) {
         Optional<Plan> safer = withFewerShortcuts(wrong).or(() -> rebuilding(wrong, failed.view()));
         if (safer.isPresent()) {
             return Optional.of(explained(safer.get(), failed.view()));

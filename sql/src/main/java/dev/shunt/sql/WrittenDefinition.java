@@ -11,19 +11,20 @@ import java.util.List;
 public record WrittenDefinition(String name, boolean isView, String path, String sql, int offset, List<String> inputs) {
     /** Parses the files, and checks nothing else. */
     public static List<WrittenDefinition> allIn(List<SourceFile> files) {
-        return files.stream()
-                .flatMap(file -> parse(file, files).stream()
-                        .map(definition -> new WrittenDefinition(
-                                definition.name().text(),
-                                !(definition instanceof Definition.Table),
-                                file.path(),
-                                definition.sql(),
-                                definition.offset(),
-                                new Declaration(file, definition)
-                                        .inputs().stream()
-                                                .map(Name::text)
-                                                .distinct()
-                                                .toList())))
+        return files.stream().flatMap(file -> in(file, files).stream()).toList();
+    }
+
+    /** The same for one of {@code all} the files. */
+    public static List<WrittenDefinition> in(SourceFile file, List<SourceFile> all) {
+        return parse(file, all).stream()
+                .map(definition -> new WrittenDefinition(
+                        definition.name().text(),
+                        !(definition instanceof Definition.Table),
+                        file.path(),
+                        definition.sql(),
+                        definition.offset(),
+                        new Declaration(file, definition)
+                                .inputs().stream().map(Name::text).distinct().toList()))
                 .toList();
     }
 

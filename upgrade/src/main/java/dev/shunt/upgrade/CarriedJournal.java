@@ -115,7 +115,13 @@ final class CarriedJournal {
                 migration.edits().map(edits -> mended(as(Edits.class, edits))),
                 migration.allowMassDrop());
         var restart = new Restart(
-                "it begins again after an upgrade", false, CommitPoint.START, 0, Optional.empty(), Optional.empty());
+                "it begins again after an upgrade",
+                false,
+                Optional.empty(),
+                CommitPoint.START,
+                0,
+                Optional.empty(),
+                Optional.empty());
         return new QueuedMigration(
                 migration.id(),
                 as(Submission.class, migration.submission()),

@@ -7,6 +7,8 @@ import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -26,8 +28,11 @@ import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Precautions;
@@ -36,6 +41,7 @@ import dev.shunt.planner.Refusal;
 import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.rehearsal.RehearsingPlanner.Rehearsed;
+import dev.shunt.rehearsal.WrongView;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -66,11 +72,16 @@ public final class Admissions {
     private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
+    /** So that the command which made the version has ended. */
+    private static final Duration PAUSE_BEFORE_PREPARING = Duration.ofMillis(200);
+
     private final LeaderTerm term;
     private final Surveyor surveyor;
     private final Planner planner;
     private final RequestPlanner requests;
+    private final LateRehearsals rehearsals;
     private final Executor background;
+    private long preparedFor;
     private volatile Optional<Preview> lastPreview = Optional.empty();
 
     /** All that a plan depends on. Whatever alters the live version also alters one of the numbers. */
@@ -115,12 +126,36 @@ public final class Admissions {
         }
     }
 
-    public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
+    public Admissions(
+            LeaderTerm term, Surveyor surveyor, Planner planner, LateRehearsals rehearsals, Executor background) {
+        this.rehearsals = rehearsals;
         this.term = term;
         this.surveyor = surveyor;
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
         this.background = background;
+    }
+
+    /** Has a version that has just gone live, or that a new coordinator finds, parsed before anybody edits it. */
+    public void review() {
+        GraphVersion live = term.state().journal().live();
+        if (live.number() != preparedFor) {
+            preparedFor = live.number();
+            term.loop().schedule(PAUSE_BEFORE_PREPARING, () -> {
+                if (preparedFor == live.number() && !term.hasEnded()) {
+                    background.execute(() -> prepareFor(live));
+                }
+            });
+        }
+    }
+
+    private void prepareFor(GraphVersion live) {
+        try {
+            requests.prepareFor(live);
+            planner.prepareFor(live);
+        } catch (RuntimeException failure) {
+            LOG.debug("could not prepare for the next plan", failure);
+        }
     }
 
     CompletableFuture<Admission> preview(Journal journal, PlanRequest request) {
@@ -224,13 +259,23 @@ public final class Admissions {
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
+        if (look == Look.GLANCE
+                && mayBeginUnrehearsed(journal, request, planned)
+                && blockers.apply(planned).isEmpty()) {
+            rehearsals.startAhead(journal.live(), planned.plan());
+            return estimate(journal, request, look, blockers, planned.awaitingRehearsal());
+        }
         // The survey for the estimate goes on during the rehearsal.
         CompletableFuture<Admission> estimated = estimate(journal, request, look, blockers, planned);
         if (!blockers.apply(planned).isEmpty()) {
             return estimated;
         }
         try {
-            Rehearsed rehearsed = rehearse(planned.plan(), journal, request);
+            Rehearsed rehearsed = rehearse(
+                    planned.plan(),
+                    journal,
+                    request,
+                    restartOf(journal, request).flatMap(Restart::failedRehearsal));
             return rehearsed
                     .safer()
                     .map(safer ->
@@ -242,18 +287,34 @@ public final class Admissions {
         }
     }
 
+    /**
+     * Whether beginning again would cost only time: it has no budget, and stops no view. A wrong plan may be rolled back before
+     * its rehearsal ends, so the change after a rollback is rehearsed first.
+     */
+    private boolean mayBeginUnrehearsed(Journal journal, PlanRequest request, PlannedChange planned) {
+        List<MigrationReport> ended = journal.history().reports();
+        return planned.claim().builds()
+                && !planned.claim().stopsViews()
+                && !planned.edits().isEmpty()
+                && !request.options().hold()
+                && budgetOf(request).isUnlimited()
+                && !beginsAgain(journal, request)
+                && term.ledger().setAside().all().isEmpty()
+                && (ended.isEmpty() || ended.getLast().phase() != Phase.ROLLED_BACK);
+    }
+
     /** Present if the plan fails its rehearsal. */
     private Optional<Plan> saferThan(Plan plan, Journal journal, PlanRequest request) {
-        return rehearse(plan, journal, request).safer();
+        return rehearse(plan, journal, request, Optional.empty()).safer();
     }
 
     /** A plan that mends views which are set aside must go ahead whatever they do. */
-    private Rehearsed rehearse(Plan plan, Journal journal, PlanRequest request) {
+    private Rehearsed rehearse(Plan plan, Journal journal, PlanRequest request, Optional<WrongView> known) {
         SetAsides setAside = term.ledger().setAside();
         Function<Planner, Plan> planning =
                 other -> setAside.plan(other, journal, plan.next().sources(), request.options());
         return setAside.all().isEmpty()
-                ? PlanningAllowance.OF_THIS_PROCESS.rehearse(plan, planner, journal.live(), planning)
+                ? PlanningAllowance.OF_THIS_PROCESS.rehearse(plan, planner, journal.live(), planning, known)
                 : new Rehearsed(
                         Optional.empty(),
                         new Rehearser(
@@ -337,9 +398,14 @@ public final class Admissions {
     }
 
     private static boolean beginsAgain(Journal journal, PlanRequest request) {
+        return restartOf(journal, request).isPresent();
+    }
+
+    private static Optional<Restart> restartOf(Journal journal, PlanRequest request) {
         return journal.queue().entries().stream()
-                .anyMatch(
-                        entry -> entry.restart().isPresent() && entry.request().equals(request));
+                .filter(entry -> entry.restart().isPresent() && entry.request().equals(request))
+                .findFirst()
+                .flatMap(QueuedMigration::restart);
     }
 
     private CompletableFuture<Admission> conclude(
@@ -369,7 +435,8 @@ public final class Admissions {
                         .filter(copy -> ruling.objections.isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()
                                 && 2 * copy.estimate().rowsWritten() < patches.rowsWritten()
-                                && saferThan(plan, journal, request).isEmpty())
+                                && (planned.awaitsRehearsal()
+                                        || saferThan(plan, journal, request).isEmpty()))
                         .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
     }
 

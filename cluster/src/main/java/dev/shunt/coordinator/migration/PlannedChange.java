@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  * @param edits what becomes of the live definitions
  * @param undoes and {@code keeps} are as in {@link dev.shunt.change.Notices}
  * @param unrehearsed the views that its rehearsal has not reached
+ * @param awaitsRehearsal whether that is left to {@link LateRehearsals}
  */
 record PlannedChange(
         Plan plan,
@@ -26,7 +27,8 @@ record PlannedChange(
         List<DefinitionEdit> edits,
         List<String> undoes,
         List<String> keeps,
-        List<String> unrehearsed) {
+        List<String> unrehearsed,
+        boolean awaitsRehearsal) {
     static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits) {
         Set<String> names = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
         return Claim.of(plan, PlanFootprint.of(live, plan, names));
@@ -34,14 +36,20 @@ record PlannedChange(
 
     /** The same change, by another plan. */
     PlannedChange carriedOutBy(Plan other, GraphVersion live) {
-        return new PlannedChange(other, claimOf(other, live, edits), requested, edits, undoes, keeps, unrehearsed);
+        return new PlannedChange(
+                other, claimOf(other, live, edits), requested, edits, undoes, keeps, unrehearsed, awaitsRehearsal);
     }
 
     PlannedChange waitingFor(Map<Long, String> migrations) {
-        return new PlannedChange(plan, claim.waitingFor(migrations), requested, edits, undoes, keeps, unrehearsed);
+        return new PlannedChange(
+                plan, claim.waitingFor(migrations), requested, edits, undoes, keeps, unrehearsed, awaitsRehearsal);
     }
 
     PlannedChange leavingUnrehearsed(List<String> views) {
-        return new PlannedChange(plan, claim, requested, edits, undoes, keeps, views);
+        return new PlannedChange(plan, claim, requested, edits, undoes, keeps, views, false);
+    }
+
+    PlannedChange awaitingRehearsal() {
+        return new PlannedChange(plan, claim, requested, edits, undoes, keeps, List.of(), true);
     }
 }

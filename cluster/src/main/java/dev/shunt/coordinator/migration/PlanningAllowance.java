@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -8,6 +9,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.rehearsal.RehearsingPlanner;
+import dev.shunt.rehearsal.WrongView;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.scan.TokenScanner;
 import dev.shunt.sql.syntax.SourceError;
@@ -79,7 +81,11 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
 
     /** Throws a {@link Refusal} if these texts are too large even to be parsed, unless the live graph is as large. */
     void requireRoomToParse(Stream<String> texts, GraphVersion live) {
-        long tokens = texts.mapToLong(PlanningAllowance::tokensIn).sum();
+        List<String> all = texts.toList();
+        if (charactersIn(all.stream()) <= bytes / BYTES_PER_TOKEN) {
+            return;
+        }
+        long tokens = all.stream().mapToLong(PlanningAllowance::tokensIn).sum();
         if (tokens > bytes / BYTES_PER_TOKEN && tokens > tokensIn(live)) {
             throw new Refusal(String.format(
                     Locale.ROOT,
@@ -95,12 +101,17 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
      * and so is a small edit that leaves the graph no longer, so that whatever has been let in comes back and can be mended.
      */
     void requireRoomToKeep(GraphVersion live, List<DefinitionEdit> edits, List<DefinitionEdit> running) {
-        long kept =
-                live.sources().stream().mapToLong(file -> weightOf(file.text())).sum();
+
         long added = weightOf(edits, DefinitionEdit::sqlAfter);
         long growth = added - weightOf(edits, DefinitionEdit::sqlBefore);
-        long needed = kept + COPIES_OF_A_NEW_TOKEN * (added + weightOf(running, DefinitionEdit::sqlAfter));
+        long coming = COPIES_OF_A_NEW_TOKEN * (added + weightOf(running, DefinitionEdit::sqlAfter));
         long most = bytes / BYTES_PER_LIVE_TOKEN;
+        if (charactersIn(live.sources().stream().map(SourceFile::text)) + coming <= most) {
+            return;
+        }
+        long kept =
+                live.sources().stream().mapToLong(file -> weightOf(file.text())).sum();
+        long needed = kept + coming;
         boolean restores = live.views().isEmpty() && kept + growth <= bytes / BYTES_PER_TOKEN;
         boolean mends = added <= most / 50 && growth <= 0;
         if (needed > most && !restores && !mends) {
@@ -112,6 +123,11 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
                     needed,
                     most));
         }
+    }
+
+    /** A bound on tokens that takes no scanning. */
+    private static long charactersIn(Stream<String> texts) {
+        return texts.mapToLong(String::length).sum();
     }
 
     private static long tokensIn(GraphVersion graph) {
@@ -144,14 +160,19 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         }
     }
 
-    /** Rehearses a plan. Each one that is made in its place is held to the allowance too, as a plainer plan can be much larger. */
+    /** Rehearses a plan, unless it is {@code known} to fail. Each one that is made in its place is held to the allowance too, as a plainer plan can be much larger. */
     RehearsingPlanner.Rehearsed rehearse(
-            Plan plan, Planner planner, GraphVersion live, Function<Planner, Plan> planning) {
+            Plan plan,
+            Planner planner,
+            GraphVersion live,
+            Function<Planner, Plan> planning,
+            Optional<WrongView> known) {
         Function<Planner, Plan> limited = other -> plan(
                 live,
                 new GraphText(live.sources()).editsTo(new GraphText(plan.next().sources())),
                 () -> planning.apply(other));
-        return new RehearsingPlanner(planner, live, limited).rehearse(plan);
+        var rehearsing = new RehearsingPlanner(planner, live, limited);
+        return known.map(wrong -> rehearsing.replace(plan, wrong)).orElseGet(() -> rehearsing.rehearse(plan));
     }
 
     private static Refusal refusal(String limit) {

@@ -40,9 +40,10 @@ final class RequestPlanner {
     PlannedChange plan(Journal journal, PlanRequest request, long nowMillis) {
         GraphVersion live = journal.live();
         requireRoomToParse(request, live);
-        GraphText liveText = parse(live.sources());
-        GraphText folder = parse(request.sources());
-        lastFolder = folder;
+        GraphText liveText = lastFolder.replacedBy(live.sources());
+        GraphText folder =
+                (lastFolder.files().equals(request.sources()) ? lastFolder : liveText).replacedBy(request.sources());
+        lastFolder = request.sources().isEmpty() ? liveText : folder;
         Edits requested = request.edits().orElseGet(() -> Edits.untracked(liveText.editsTo(folder)));
         var merge = new Merge(
                 liveText,
@@ -68,7 +69,8 @@ final class RequestPlanner {
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),
                 merge.kept(),
-                List.of());
+                List.of(),
+                false);
     }
 
     private static void requireRoomToParse(PlanRequest request, GraphVersion live) {
@@ -104,8 +106,7 @@ final class RequestPlanner {
                 .toList();
     }
 
-    private GraphText parse(List<SourceFile> files) {
-        GraphText known = lastFolder;
-        return known.files().equals(files) ? known : new GraphText(files);
+    void prepareFor(GraphVersion live) {
+        lastFolder = lastFolder.replacedBy(live.sources());
     }
 }

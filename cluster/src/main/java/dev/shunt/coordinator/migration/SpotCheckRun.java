@@ -39,7 +39,12 @@ import org.slf4j.LoggerFactory;
  * @param afterFailover whether the shards have only just begun to serve again, and so answer slowly
  */
 record SpotCheckRun(
-        Journal journal, RunningMigration running, Planner planner, VersionReader reader, boolean afterFailover) {
+        Journal journal,
+        RunningMigration running,
+        List<String> names,
+        Planner planner,
+        VersionReader reader,
+        boolean afterFailover) {
     private static final Logger LOG = LoggerFactory.getLogger(SpotCheckRun.class);
 
     /** The rows are the bound that is meant to apply. The time is for a join that pairs few of many rows, or a stuck shard. */
@@ -66,7 +71,7 @@ record SpotCheckRun(
     /** Blocks. Throws if the point was lost before any difference was found. */
     Result check() {
         long start = System.nanoTime();
-        List<String> names = running.migration().unrehearsed().orElseThrow();
+
         GraphVersion next = journal.versionAfter(running);
         List<ViewDefinition> views = planner.read(next.sources()).views().stream()
                 .filter(view -> names.contains(view.name()))

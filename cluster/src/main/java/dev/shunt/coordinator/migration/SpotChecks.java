@@ -34,16 +34,9 @@ public final class SpotChecks {
     /** An edit that builds nothing may be what lets the shards serve again, so it waits for them no longer than this. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** A migration that is planned again has other stores, and so takes other numbers. */
-    private record PlanId(long migration, int nextFreeNumber) {
-        static PlanId of(RunningMigration running) {
-            return new PlanId(
-                    running.migration().id(), running.migration().plan().nextFreeNumber());
-        }
-    }
-
     private final LeaderTerm term;
     private final Planner planner;
+    private final LateRehearsals rehearsals;
     private final Optional<VersionReader> reader;
 
     private final Set<PlanId> underWay = new HashSet<>();
@@ -55,15 +48,19 @@ public final class SpotChecks {
     /** By migration, for as long as the history has it. */
     private final Map<Long, List<String>> undecided = new HashMap<>();
 
-    public SpotChecks(LeaderTerm term, Planner planner, Optional<VersionReader> reader) {
+    public SpotChecks(LeaderTerm term, Planner planner, LateRehearsals rehearsals, Optional<VersionReader> reader) {
+        this.rehearsals = rehearsals;
         this.term = term;
         this.planner = planner;
         this.reader = reader;
     }
 
-    /** Whether the migration may swap, as far as these checks go. */
+    /** Whether the migration may swap, as far as its rehearsal and these checks go. */
     boolean lets(RunningMigration running) {
-        return !needsCheck(running) || passed.contains(PlanId.of(running));
+        return rehearsals
+                .unreached(running)
+                .filter(views -> views.isEmpty() || !needsCheck(running) || passed.contains(PlanId.of(running)))
+                .isPresent();
     }
 
     /** Tells whoever watches a migration which views neither its rehearsal nor its check has compared. */
@@ -76,17 +73,19 @@ public final class SpotChecks {
     }
 
     void review(Journal journal, boolean serving) {
+        rehearsals.review(journal);
         undecided
                 .keySet()
                 .removeIf(id -> journal.running(id).isEmpty()
                         && journal.history().find(id).isEmpty());
-        passed.removeIf(plan -> journal.running(plan.migration).isEmpty());
-        attempts.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
-        differences.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
-        waitingSince.keySet().removeIf(plan -> journal.running(plan.migration).isEmpty());
+        passed.removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        attempts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        differences.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        waitingSince.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         for (RunningMigration running : journal.running()) {
             PlanId plan = PlanId.of(running);
-            if (lets(running) || underWay.contains(plan)) {
+            Optional<List<String>> views = rehearsals.unreached(running);
+            if (views.isEmpty() || lets(running) || underWay.contains(plan)) {
                 continue;
             }
             if (differences.containsKey(plan)) {
@@ -102,7 +101,12 @@ public final class SpotChecks {
                 }
             }
             var run = new SpotCheckRun(
-                    journal, running, planner, reader.orElseThrow(), serving && waitingSince.containsKey(plan));
+                    journal,
+                    running,
+                    views.get(),
+                    planner,
+                    reader.orElseThrow(),
+                    serving && waitingSince.containsKey(plan));
             if (run.canRead(term.ledger().latest())) {
                 start(plan, run);
             }
@@ -113,7 +117,6 @@ public final class SpotChecks {
     private boolean needsCheck(RunningMigration running) {
         Migration migration = running.migration();
         return reader.isPresent()
-                && migration.unrehearsed().isPresent()
                 && !running.swapped()
                 && !running.isUndoing()
                 && !migration.footprint().readStores().isEmpty()
@@ -126,15 +129,13 @@ public final class SpotChecks {
                 CompletableFuture.supplyAsync(run::check, Thread.ofVirtual()::start),
                 result -> {
                     underWay.remove(plan);
-                    undecided.put(plan.migration, result.undecided());
+                    undecided.put(plan.migration(), result.undecided());
                     result.difference().ifPresentOrElse(why -> differences.put(plan, why), () -> passed.add(plan));
                 },
                 failure -> {
-                    LOG.warn("could not compare the views of migration {} on real keys", plan.migration, failure);
+                    LOG.warn("could not compare the views of migration {} on real keys", plan.migration(), failure);
                     if (attempts.merge(plan, 1, Integer::sum) == MOST_ATTEMPTS) {
-                        undecided.put(
-                                plan.migration,
-                                run.running().migration().unrehearsed().orElseThrow());
+                        undecided.put(plan.migration(), run.names());
                         passed.add(plan);
                     }
                     term.loop().schedule(LeaderTerm.TICK, () -> underWay.remove(plan));
@@ -145,7 +146,7 @@ public final class SpotChecks {
         underWay.add(plan);
         term.afterwards(
                 term.append(new Step.RollBack(
-                        plan.migration, differences.get(plan), term.loop().wallMillis())),
+                        plan.migration(), differences.get(plan), term.loop().wallMillis())),
                 () -> underWay.remove(plan));
     }
 }

@@ -53,7 +53,7 @@ public final class Starter {
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(new Result.Unfit(tooNew.get()));
         }
-        byte[] entry = new Entry(term.number(), step).encode();
+        byte[] entry = new Entry(term.number(), step).encode(term.state().journal());
         if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
             return CompletableFuture.completedFuture(new Result.Unfit(String.format(
                     Locale.ROOT,
@@ -102,7 +102,8 @@ public final class Starter {
                                         nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
                 request.options(),
-                Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()));
+                Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()),
+                planned.awaitsRehearsal());
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 

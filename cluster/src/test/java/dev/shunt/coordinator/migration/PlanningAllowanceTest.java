@@ -319,7 +319,8 @@ class PlanningAllowanceTest {
         var claiming = new Plan(wrong.tables(), wrong.transition(), claimed, wrong.nextFreeNumber(), wrong.work());
 
         assertThatThrownBy(() -> withChecksEvery(Duration.ofDays(1))
-                        .rehearse(claiming, planner, live, other -> plan(other, SMALL + subqueries(4))))
+                        .rehearse(
+                                claiming, planner, live, other -> plan(other, SMALL + subqueries(4)), Optional.empty()))
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("over 60 s");
     }

@@ -46,7 +46,7 @@ final class SimulatedLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<byte[]> append(byte[] bytes) {
-        Entry entry = Entry.decode(bytes);
+        Entry entry = Entry.decode(bytes, group.witness().state().journal());
         if (process.isAlive()) {
             world.tell(observer -> observer.appending(node(), entry));
         }

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A graph's files, cut into definitions. They are parsed, but need not make a valid graph. */
@@ -29,15 +28,25 @@ public final class GraphText {
     private static final Pattern PLACE_OF_ERROR = Pattern.compile("(.+?):(\\d+):(\\d+): ");
 
     private final List<SourceFile> files;
+    private final Map<SourceFile, List<WrittenDefinition>> parsed = new HashMap<>();
     private final Map<String, DefinitionText> definitions = new LinkedHashMap<>();
     private final Map<String, WrittenDefinition> statements = new HashMap<>();
 
     /** @throws dev.shunt.value.SqlException for a syntax error, or a name that is defined twice */
     public GraphText(List<SourceFile> files) {
+        this(files, Map.of());
+    }
+
+    private GraphText(List<SourceFile> files, Map<SourceFile, List<WrittenDefinition>> known) {
         this.files = List.copyOf(files);
-        Map<String, List<WrittenDefinition>> byPath =
-                WrittenDefinition.allIn(files).stream().collect(Collectors.groupingBy(WrittenDefinition::path));
-        files.forEach(file -> cut(file, byPath.getOrDefault(file.path(), List.of())));
+        files.forEach(file ->
+                parsed.put(file, known.containsKey(file) ? known.get(file) : WrittenDefinition.in(file, files)));
+        files.forEach(file -> cut(file, parsed.get(file)));
+    }
+
+    /** As the constructor, but it parses only the files that are not among these. */
+    public GraphText replacedBy(List<SourceFile> others) {
+        return files.equals(others) ? this : new GraphText(others, parsed);
     }
 
     /** As {@link #editsTo}, but it parses only the files that differ, and so may miss a name that is defined twice. */
