@@ -30,14 +30,15 @@ import dev.shunt.cli.operate.VouchCommand;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.UsageMessageSpec;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 @Command(
@@ -96,13 +97,31 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        AdminClient.warmUp();
-        System.exit(commandLine(arguments)
+        List<String> words = List.of(arguments);
+        boolean applies = !words.isEmpty() && words.getFirst().equals("apply");
+        boolean json = words.contains("--json");
+        AdminClient.warmUp(json || !applies);
+        Optional<ApplyCommand> plain =
+                applies ? PlainArguments.parse(ApplyCommand.class, words.subList(1, words.size())) : Optional.empty();
+        System.exit(plain.isPresent() ? run(plain.get(), json) : run(arguments));
+    }
+
+    private static int run(ApplyCommand command, boolean json) {
+        try {
+            return command.call();
+        } catch (IOException | RuntimeException failure) {
+            return report(failure, json);
+        }
+    }
+
+    private static int run(String[] arguments) {
+        return commandLine(arguments)
                 .registerConverter(ClusterUrl.class, ClusterUrl::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((mistake, _) -> Help.ofMistake(mistake))
-                .setExecutionExceptionHandler(Main::report)
-                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+                .setExecutionExceptionHandler((failure, _, parsed) -> report(
+                        failure, parsed.hasSubcommand() && parsed.subcommand().hasMatchedOption("--json")))
+                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
     }
 
     /** Reading a command's annotations is slow, and counts toward a change's time to live, so only the one named is read. */
@@ -127,11 +146,11 @@ public final class Main {
         return TOPICS.stream().flatMap(topic -> topic.commands().stream());
     }
 
-    private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    private static int report(Exception failure, boolean json) {
         String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
         boolean unreachable = failure instanceof Unreachable;
         System.err.println(message);
-        if (parsed.hasSubcommand() && parsed.subcommand().hasMatchedOption("--json")) {
+        if (json) {
             System.out.println(Json.write(
                     Map.of("problem", Map.of("kind", unreachable ? "unreachable" : "bad_input", "message", message))));
         }

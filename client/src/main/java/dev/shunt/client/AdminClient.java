@@ -10,6 +10,7 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.SourceApi;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
@@ -51,10 +52,14 @@ public final class AdminClient implements AutoCloseable {
 
     private static final int ROUNDS_WORTH_A_WORD = 8;
 
-    private static final Set<Procedure<?, ?>> ACTS_ON_A_MIGRATION =
-            Set.of(MigrationApi.APPLY, MigrationApi.PROMOTE, MigrationApi.CANCEL);
+    private static final Set<String> ACTS_ON_A_MIGRATION =
+            Set.of(MigrationApi.APPLY.name(), MigrationApi.PROMOTE.name(), MigrationApi.CANCEL.name());
+
+    private static final Set<String> WAITS_FOR_A_PLAN =
+            Set.of(MigrationApi.APPLY.name(), MigrationApi.WITHDRAW.name(), MigrationApi.LATEST.name());
 
     private final ClusterUrl url;
+    private final Duration usualPatience;
     private final Consumer<String> delays;
     private final NodeAddresses addresses;
     private int node;
@@ -67,24 +72,28 @@ public final class AdminClient implements AutoCloseable {
 
     /** {@code delays} is told, once for each request, why that is still waiting after some seconds. */
     public AdminClient(ClusterUrl url, Consumer<String> delays) {
+        this(url, delays, PATIENCE);
+    }
+
+    AdminClient(ClusterUrl url, Consumer<String> delays, Duration patience) {
+        this.usualPatience = patience;
         this.url = url;
         this.delays = delays;
         this.addresses = new NodeAddresses(url);
     }
 
-    /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
-    public static void warmUp() {
-        Thread.ofPlatform()
-                .daemon()
-                .start(() -> Json.prepare(
-                        MigrationApi.ApplyRequest.class,
-                        ApplyReply.class,
-                        MigrationReport.class,
-                        MigrationApi.Watch.class));
+    /** Loads the driver, and if it will be needed the JSON mapper, on other cores while the caller reads its arguments. */
+    public static void warmUp(boolean withMapper) {
+        Thread.ofPlatform().daemon().start(() -> {
+            var _ = UUID.randomUUID();
+            var _ = PlainJson.read(PlainJson.write(new MigrationApi.Watch(0)), MigrationApi.Watch.class);
+            if (withMapper) {
+                Json.prepare(MigrationReport.class);
+            }
+        });
         Thread.ofPlatform().daemon().start(() -> {
             Driver.isRegistered();
             TimeZone.getDefault();
-            var _ = UUID.randomUUID();
         });
     }
 
@@ -204,7 +213,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Waits out a failover, but not nodes that can elect no coordinator. */
     public StatusOrOutage statusOrOutage() {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        long deadline = System.nanoTime() + usualPatience.toNanos();
         while (true) {
             try {
                 StatusApi.Status status = call(StatusApi.STATUS, Procedure.NOTHING, QUICK, LONGEST_FAILOVER);
@@ -228,6 +237,15 @@ public final class AdminClient implements AutoCloseable {
 
     public StatusApi.Status status() {
         return call(StatusApi.STATUS, Procedure.NOTHING, QUICK);
+    }
+
+    /** The part of the status that {@code apply} waits on. */
+    public record SourceStatuses(List<SourceStatus> sources) {}
+
+    public List<SourceStatus> sources() {
+        var part = new Procedure<>(
+                StatusApi.STATUS.name(), StatusApi.STATUS.role(), Procedure.Empty.class, SourceStatuses.class);
+        return call(part, Procedure.NOTHING, QUICK).sources();
     }
 
     public MigrationApi.History history() {
@@ -327,25 +345,27 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private <Q, R> R call(Procedure<Q, R> procedure, Q request, Duration timeout) {
-        return call(procedure, request, timeout, PATIENCE);
+        return call(procedure, request, timeout, usualPatience);
     }
 
     /** {@code timeout} is for one try, and {@code patience} for all. */
     private <Q, R> R call(Procedure<Q, R> procedure, Q request, Duration timeout, Duration patience) {
-        String json = Json.write(request);
+        String json = PlainJson.write(request);
         long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "";
         boolean mayHaveActed = false;
         for (int tries = 1; ; tries++) {
+            long triedAt = System.nanoTime();
             try {
-                return Json.read(query(procedure.name(), json, timeout), procedure.reply());
+                return PlainJson.read(query(procedure.name(), json, timeout), procedure.reply());
             } catch (SQLException failure) {
                 if (!isPassing(failure)) {
                     throw mayHaveActed
                             ? new Unreachable("An earlier try may have taken effect, and then: " + failure.getMessage())
                             : new IllegalStateException(failure.getMessage(), failure);
                 }
-                mayHaveActed |= connection != null && ACTS_ON_A_MIGRATION.contains(procedure);
+                mayHaveActed |= connection != null && ACTS_ON_A_MIGRATION.contains(procedure.name());
+                boolean wasKeptWaiting = connection != null && System.nanoTime() - triedAt > LOGIN_TIMEOUT.toNanos();
                 // A node that answered knows more than a connection that failed.
                 if (trouble.isEmpty() || SqlState.CLUSTER_UNAVAILABLE.code().equals(failure.getSQLState())) {
                     trouble = failure.getCause() instanceof ConnectException
@@ -354,6 +374,10 @@ public final class AdminClient implements AutoCloseable {
                 }
                 close();
                 node = (node + 1) % url.addresses().size();
+                // Planning on a busy node can take minutes, and the same request attaches to it again.
+                if (wasKeptWaiting && WAITS_FOR_A_PLAN.contains(procedure.name()) && isAnswering(patience)) {
+                    deadline = System.nanoTime() + patience.toNanos();
+                }
                 if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
                     throw new Unreachable(
                             SqlState.OUT_OF_MEMORY.code().equals(failure.getSQLState())
@@ -368,6 +392,15 @@ public final class AdminClient implements AutoCloseable {
                     LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
                 }
             }
+        }
+    }
+
+    private boolean isAnswering(Duration patience) {
+        try {
+            call(MigrationApi.REVISION, Procedure.NOTHING, QUICK, patience);
+            return true;
+        } catch (Unreachable | IllegalStateException _) {
+            return false;
         }
     }
 

@@ -9,14 +9,11 @@ import dev.shunt.change.Units;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** The flags that say what a plan may do. */
 final class PlanFlags {
-    @Spec
-    private CommandSpec own;
+    private static final String DEFAULT_RETAIN = "5m";
 
     @Mixin
     private BudgetFlags limits;
@@ -59,14 +56,19 @@ final class PlanFlags {
     @Option(
             names = "--retain",
             paramLabel = "DURATION",
-            description =
-                    "Keep the replaced version fresh for this long, so that revert takes no work. Default: ${DEFAULT-VALUE}; 0 for not at all.")
-    private String retain = "5m";
+            description = "Keep the replaced version fresh for this long, so that revert takes no work. Default: "
+                    + DEFAULT_RETAIN + "; 0 for not at all.")
+    private Optional<String> retain = Optional.empty();
 
     /** A saved plan carries its own. */
     void refuseAny() {
-        if (own.options().stream()
-                .anyMatch(option -> !option.originalStringValues().isEmpty())) {
+        if (allowRebuild
+                || allowDataLoss
+                || allowMassDrop
+                || fullRefresh
+                || hold
+                || retain.isPresent()
+                || !limits.budget().isUnlimited()) {
             throw savedPlanHasItsOwn();
         }
     }
@@ -79,7 +81,7 @@ final class PlanFlags {
     /** A flag overrides the same limit of {@code standing}. */
     MigrationApi.PlanRequest request(List<SourceFile> sources, Optional<Edits> edits, Budget standing) {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
-        long retainMillis = retain.equals("0") ? 0 : Units.millis(retain);
+        long retainMillis = retain.equals(Optional.of("0")) ? 0 : Units.millis(retain.orElse(DEFAULT_RETAIN));
         return new MigrationApi.PlanRequest(
                 sources,
                 new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold),

@@ -41,7 +41,7 @@ final class SourceFollowUp {
         var announced = new HashSet<String>();
         for (boolean waiting = !altered.isEmpty(); waiting; ) {
             waiting = false;
-            for (SourceStatus source : client.status().sources()) {
+            for (SourceStatus source : client.sources()) {
                 if (!Collections.disjoint(source.tables(), altered)
                         && source.staleness().isPresent()
                         && source.state() != State.STREAMING) {

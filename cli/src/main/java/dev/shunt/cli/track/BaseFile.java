@@ -1,7 +1,7 @@
 package dev.shunt.cli.track;
 
-import dev.shunt.admin.Json;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.client.PlainJson;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,12 +80,13 @@ public record BaseFile(Path path) {
             try (var channel = FileChannel.open(
                             folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                     var _ = channel.lock()) {
-                Contents before = exists() ? Json.read(Files.readString(path), Contents.class) : Contents.of(List.of());
+                Contents before =
+                        exists() ? PlainJson.read(Files.readString(path), Contents.class) : Contents.of(List.of());
                 Contents after = change.apply(before);
                 if (!after.equals(before)) {
                     Files.writeString(folder.resolve(".gitignore"), "*\n");
                     Files.move(
-                            Files.writeString(folder.resolve("next"), Json.write(after)),
+                            Files.writeString(folder.resolve("next"), PlainJson.write(after)),
                             path,
                             StandardCopyOption.ATOMIC_MOVE);
                 }
