@@ -46,7 +46,8 @@ enum MigrationStep {
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case PAUSE ->
-                action instanceof ToWorker.RunEpoch order && order.builds().endsRanges();
+                action instanceof ToWorker.RunEpoch order
+                        && !order.builds().closingRanges().isEmpty();
             case SAVE_RANGE ->
                 action instanceof ToWorker.RunEpoch order
                         && !order.builds().agreed().endedRanges().isEmpty();

@@ -106,7 +106,7 @@ final class Backfills {
         Attached last = attached;
         // A node that leads no shard holds nobody up.
         return shards.isEmpty()
-                ? new BuildStatus(last.all, last.all, last.all, false, false, Map.of())
+                ? new BuildStatus(last.all, last.all, last.all, new TreeSet<>(), false, Map.of())
                 : builder.status(last.done);
     }
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -102,7 +103,7 @@ final class Sandbox implements AutoCloseable {
         Map<ShardId, List<RowChange>> byShard =
                 changes.stream().collect(Collectors.groupingBy(change -> new ShardId(change.shard(SHARDS))));
         EpochOutcome outcome = await(engine.run(
-                ++epoch, next, byShard, new BuildOrder(engine.poll(0), ScanGrant.NONE, fillRows > 0, false), LIMIT));
+                ++epoch, next, byShard, new BuildOrder(engine.poll(0), ScanGrant.NONE, fillRows > 0, Set.of()), LIMIT));
         if (fillRows > 0) {
             compute();
         }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,7 +43,7 @@ class ResumedScanTest {
             new StoreId(3),
             1,
             RankKind.ROW_NUMBER,
-            List.of(new SortKey(column(1), true, false)),
+            List.of(new SortKey(column(1), true, Set.of())),
             OptionalLong.empty(),
             List.of(new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(), OptionalInt.empty())),
             Optional.empty());
@@ -76,7 +77,7 @@ class ResumedScanTest {
                 new StoreId(3),
                 0,
                 kind,
-                List.of(new SortKey(column(0), true, false)),
+                List.of(new SortKey(column(0), true, Set.of())),
                 OptionalLong.empty(),
                 List.of(new StoreInput(flow(stored(FACTS), columns(1, 1)), List.of(), OptionalInt.empty())),
                 Optional.empty());
@@ -102,7 +103,7 @@ class ResumedScanTest {
             Dataflow transition = dataflow(
                     FACTS, sums(3, stored(FACTS), column(1), column(2)), sums(4, stored(FACTS), column(2), column(1)));
 
-            rig.epoch(transition, List.of(), new BuildOrder(rig.status(), ScanGrant.NONE, true, false));
+            rig.epoch(transition, List.of(), new BuildOrder(rig.status(), ScanGrant.NONE, true, Set.of()));
 
             assertThat(rig.status().scans().keySet()).extracting(ScanId::store).contains(3, 4);
         }

@@ -4,6 +4,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Follows the backfills of one dataflow. The engines know which may start when; this only tells each epoch what all of them
@@ -23,6 +25,9 @@ final class BuildDriver {
     /** What a failover may cost a scan, besides the time in which a checkpoint is saved. */
     private static final Duration RANGE = Duration.ofSeconds(1);
 
+    /** What stages that follow each other quickly may add to the lag. */
+    private static final Duration GAP = Duration.ofMillis(350);
+
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final BuildPace pace;
@@ -32,18 +37,24 @@ final class BuildDriver {
     private BuildOrder lastOrder = BuildOrder.NONE;
     private long epochs;
     private boolean granting;
-    private Duration rangeFrom;
+    /** When each running backfill began its open range. */
+    private final Map<BackfillId, Duration> rangesFrom = new TreeMap<>();
+
+    private Duration advancedAt;
+    private Duration wroteAt;
 
     BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace) {
         this.term = term;
         this.workers = workers;
         this.pace = pace;
-        rangeFrom = term.loop().now();
+        advancedAt = term.loop().now();
+        wroteAt = advancedAt;
     }
 
     /** If they need none, it sees to it that the coordinator hears when they do. They must not all be done. */
     boolean needsEpoch() {
-        boolean needed = agreed.waiting() > 0 || !agreed.computing() || isRangeOver();
+        boolean needed =
+                agreed.waiting() > 0 || !agreed.computing() || !dueRanges().isEmpty();
         if (!needed) {
             statuses.forEach(this::watch);
             grant();
@@ -51,37 +62,56 @@ final class BuildDriver {
         return needed;
     }
 
-    private boolean isRangeOver() {
-        return agreed.computing() && term.loop().since(rangeFrom).compareTo(RANGE) >= 0;
+    private Set<BackfillId> dueRanges() {
+        var due = new TreeSet<>(rangesFrom.keySet());
+        due.removeIf(backfill -> term.loop().since(rangesFrom.get(backfill)).compareTo(RANGE) < 0);
+        return due;
+    }
+
+    /**
+     * Whether writes that nobody waits for should gather a little longer. No backfill can be attached or started during their epoch,
+     * so if those ran back to back, each stage of a deep graph would last an epoch, however little it has to do.
+     */
+    boolean wantsAGap() {
+        return !pace.holdsScansBack()
+                && term.loop().since(advancedAt).compareTo(RANGE) < 0
+                && term.loop().since(wroteAt).compareTo(GAP) < 0;
     }
 
     /** For an epoch that starts now, with or without writes. */
     BuildOrder order() {
-        return new BuildOrder(agreed, pace.grantScans(term.loop().now()), true, isRangeOver());
+        return new BuildOrder(agreed, pace.grantScans(term.loop().now()), true, dueRanges());
     }
 
     /** Whether the last epoch saved a range or attached a backfill, which only a checkpoint makes safe. */
     boolean hasFinishedAStep() {
-        BuildStatus before = lastOrder.agreed();
-        return !(before.endedRanges().isEmpty() && before.computed().isEmpty());
+        return hasSavedARange() || !lastOrder.agreed().computed().isEmpty();
+    }
+
+    boolean hasSavedARange() {
+        return !lastOrder.agreed().endedRanges().isEmpty();
     }
 
     void epochStarted(BuildOrder order) {
         epochs++;
         watched.clear();
         lastOrder = order;
-        if (order.endsRanges() || !agreed.computing()) {
-            rangeFrom = term.loop().now();
-        }
+        order.closingRanges()
+                .forEach(backfill -> rangesFrom.put(backfill, term.loop().now()));
     }
 
     /** @param reports in the order of the nodes */
-    void epochEnded(List<ToWorker.EpochReport> reports) {
+    void epochEnded(List<ToWorker.EpochReport> reports, boolean hadWrites) {
         List<NodeId> nodes = workers.nodes();
         for (int index = 0; index < nodes.size(); index++) {
             statuses.put(nodes.get(index), reports.get(index).builds());
         }
         agree();
+        Duration now = term.loop().now();
+        wroteAt = hadWrites ? now : wroteAt;
+        advancedAt = rangesFrom.keySet().containsAll(agreed.running()) ? advancedAt : now;
+        rangesFrom.keySet().retainAll(agreed.running());
+        agreed.running().forEach(backfill -> rangesFrom.putIfAbsent(backfill, now));
     }
 
     /** The coordinator reviews all after each reply, which brings the next call. */

@@ -179,7 +179,7 @@ final class EpochDriver {
             enter(idle);
             // An epoch of writes does as much for the backfills, so they get one of their own only while none is due.
             boolean writesAreDue = hasWrites() && areWritesDue(urgent);
-            if (!writesAreDue && buildsNeedAnEpoch()) {
+            if (!writesAreDue && hasBackfillsLeft() && fills.orElseThrow().needsEpoch()) {
                 run(idle, fills.orElseThrow().order(), true);
             } else if (writesAreDue || isRedefined() || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
                 runWrites();
@@ -187,10 +187,8 @@ final class EpochDriver {
         });
     }
 
-    private boolean buildsNeedAnEpoch() {
-        return wantsToFill()
-                && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
-                && fills.orElseThrow().needsEpoch();
+    private boolean hasBackfillsLeft() {
+        return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft);
     }
 
     private boolean isRedefined() {
@@ -205,7 +203,8 @@ final class EpochDriver {
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
-                || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
+                || (term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
+                        && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
                 || term.ledger().unpublishedRows() >= pace.epochRows();
     }
 
@@ -390,9 +389,9 @@ final class EpochDriver {
                 took,
                 forFills,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-        fills.ifPresent(driver -> driver.epochEnded(reports));
+        fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
         if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
-            checkpoints.stepFinished();
+            checkpoints.stepFinished(fills.get().hasSavedARange());
         }
         if (!forFills) {
             debt.computed(took, pace.timeFor(writes.rows() - writes.largeLoadRows()));

@@ -122,7 +122,7 @@ class CatchUpTest {
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
                 rig.engine().finishComputing();
-                var order = new BuildOrder(rig.engine().status(), pace.grantScans(now), true, false);
+                var order = new BuildOrder(rig.engine().status(), pace.grantScans(now), true, Set.of());
                 filled = epoch(plan.transition(), ingest, order).filled();
             }
             long counted = rig

@@ -250,7 +250,7 @@ public final class BulkBuilder {
                 endedRanges.add(each.backfill.id());
             }
         }
-        return new BuildStatus(computed, done, endedRanges, !running.isEmpty(), failed, counts.reported());
+        return new BuildStatus(computed, done, endedRanges, new TreeSet<>(running.keySet()), failed, counts.reported());
     }
 
     /** Completes once no task reads a snapshot any more. */

@@ -280,7 +280,7 @@ final class RunningBackfill {
                 closed = null;
                 rangeEnded = false;
             }
-            if (order.advances() && order.endsRanges() && closed == null) {
+            if (order.closingRanges().contains(backfill.id()) && closed == null) {
                 closed = open;
                 open = open.next(epoch);
             }
