@@ -28,6 +28,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
@@ -127,6 +128,30 @@ class BackfillTest {
         Dataflow wider = dataflow(OTHERS, FACTS, SUMS);
         assertThat(rig.epoch(wider, List.of(row(FACTS, 8, 1, 1)), 100).filled()).isTrue();
         assertMatchesOracle(rig, wider);
+    }
+
+    @ParameterizedTest(name = "before the range: {0}")
+    @ValueSource(booleans = {false, true})
+    void savedRowsCountOnceThoughTheInputsChangeTheirOrder(boolean early) {
+        var facts = new StoreInput(flow(stored(FACTS), columns(1, 0, 2)), List.of(), OptionalInt.of(10));
+        var others = new StoreInput(flow(stored(OTHERS), columns(1, 0, 2)), List.of(), OptionalInt.of(11));
+        Dataflow first =
+                dataflow(FACTS, OTHERS, new Store.Index(SUMS.id(), 1, 1, List.of(facts, others), Optional.empty()));
+        Dataflow second =
+                dataflow(FACTS, OTHERS, new Store.Index(SUMS.id(), 1, 1, List.of(others, facts), Optional.empty()));
+        load(500);
+        rig.epoch(first, List.of(), 20);
+        for (int epoch = 0; epoch < 5; epoch++) {
+            rig.epoch(
+                    early ? second : first,
+                    List.of(),
+                    BuildOrder.scanning(rig.status(), 20).inRanges(true));
+            rig.finishComputing();
+        }
+
+        rig.restart(rig.checkpoint());
+
+        finishAndCompare(second);
     }
 
     @Test

@@ -43,7 +43,7 @@ class ResumedScanTest {
             new StoreId(3),
             1,
             RankKind.ROW_NUMBER,
-            List.of(new SortKey(column(1), true, Set.of())),
+            List.of(new SortKey(column(1), true, false)),
             OptionalLong.empty(),
             List.of(new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(), OptionalInt.empty())),
             Optional.empty());
@@ -77,7 +77,7 @@ class ResumedScanTest {
                 new StoreId(3),
                 0,
                 kind,
-                List.of(new SortKey(column(0), true, Set.of())),
+                List.of(new SortKey(column(0), true, false)),
                 OptionalLong.empty(),
                 List.of(new StoreInput(flow(stored(FACTS), columns(1, 1)), List.of(), OptionalInt.empty())),
                 Optional.empty());

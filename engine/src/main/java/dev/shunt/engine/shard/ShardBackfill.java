@@ -8,6 +8,7 @@ import dev.shunt.engine.build.ScanPoint;
 import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
+import dev.shunt.engine.program.StoreNode;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
@@ -58,8 +59,12 @@ public final class ShardBackfill {
 
     private final ShardState state;
     private final Space buffer;
+
+    /** While it runs, this stays what it started as, to which its snapshot and its points belong. */
     private Backfill backfill;
-    private Phase phase = Phase.WAITING;
+
+    private StoreNode.Derived target;
+    private Phase phase;
     private long cohort;
     private List<ScanPoint> points;
 
@@ -68,12 +73,19 @@ public final class ShardBackfill {
         this.backfill = backfill;
         this.state = state;
         buffer = new Space(backfill.store(), BUFFER + backfill.id().fill());
-        points = Collections.nCopies(backfill.passes().size(), ScanPoint.START);
+        target = backfill.target();
         state.note(home(backfill.id())).ifPresentOrElse(this::restore, () -> {
             cohort = newCohort;
             heldStores().forEach(store -> state.put(before(store), state.traces(Space.of(store))));
-            record(NOTHING_SAVED);
+            startAnew();
         });
+    }
+
+    private void startAnew() {
+        phase = Phase.WAITING;
+        points = Collections.nCopies(backfill.passes().size(), ScanPoint.START);
+        state.drop(home(backfill.id()));
+        record(NOTHING_SAVED);
     }
 
     /** The space that has its record as a note, and the runs of its saved ranges. */
@@ -98,6 +110,10 @@ public final class ShardBackfill {
     }
 
     private Stream<StoreId> heldStores() {
+        return heldStoresOf(backfill);
+    }
+
+    private static Stream<StoreId> heldStoresOf(Backfill backfill) {
         return storesOf(backfill.passes().stream().filter(pass -> !pass.whole()));
     }
 
@@ -138,15 +154,23 @@ public final class ShardBackfill {
 
     /** Takes the same backfill from another program. */
     void recompiled(Backfill same) {
-        List<StoreId> held = heldStores().toList();
-        int[] fills = backfill.fills().sorted().toArray();
-        boolean stopped = backfill.stopsItsStore();
-        backfill = same;
-        if (phase != Phase.ATTACHED
-                && !(heldStores().allMatch(held::contains)
-                        && same.stopsItsStore() == stopped
-                        && Arrays.equals(same.fills().sorted().toArray(), fills))) {
+        target = same.target();
+        if (phase == Phase.ATTACHED) {
+            return;
+        }
+        if (!heldStores().toList().containsAll(heldStoresOf(same).toList())
+                || same.stopsItsStore() != backfill.stopsItsStore()
+                || !Arrays.equals(
+                        same.fills().sorted().toArray(),
+                        backfill.fills().sorted().toArray())) {
             throw new IllegalStateException(same.id() + " was changed after it was planned");
+        }
+        if (phase != Phase.RUNNING) {
+            byte[] before = identity();
+            backfill = same;
+            if (!Arrays.equals(before, identity())) {
+                startAnew();
+            }
         }
     }
 
@@ -185,11 +209,11 @@ public final class ShardBackfill {
 
     /** Returns how many rows the store has gained. */
     long attach(BuiltRuns built, WorkContext work) {
-        Space own = backfill.target().space();
+        Space own = target.space();
         Map<String, Trace> buffered = state.traces(buffer);
         try (RunStore runs = state.runs()) {
             Map<String, Trace> filled = built.isWholeState()
-                    ? backfill.target().operator().adopt(built.traces())
+                    ? target.operator().adopt(built.traces())
                     : add(state.traces(own), built.traces(), runs, work);
             state.put(own, add(filled, buffered, runs, work));
         }
@@ -206,7 +230,7 @@ public final class ShardBackfill {
         if (parts.isEmpty()) {
             return before;
         }
-        StoreOperator.Update update = backfill.target().operator().attach(before, parts, runs, work);
+        StoreOperator.Update update = target.operator().attach(before, parts, runs, work);
         while (update.next() != null) {
             work.check();
         }
@@ -255,6 +279,8 @@ public final class ShardBackfill {
             while (in.hasRemaining()) {
                 points.add(new ScanPoint(read(in), in.readVarLong()));
             }
+        } else {
+            startAnew();
         }
     }
 
