@@ -336,7 +336,10 @@ final class ExpectedContents {
         pairsTested.put(source, rows);
         // A fork's sample has its old rows, so it lacks those that the patch lets in.
         double patched = Math.min(rows.size(), pairs.ofPatches(source));
-        Sample passed = rows.where(source.filter());
+        Sample passed = source.lookups().stream()
+                        .allMatch(lookup -> of(lookup.side().store()).isWhole())
+                ? rows.where(source.filter())
+                : rows.whereMadeUp(source.filter(), own.columns().size());
         return new Supply(
                 patched > passed.size() ? rows.resized(patched) : passed, read, steps, partners, 1, 0, patched, true);
     }

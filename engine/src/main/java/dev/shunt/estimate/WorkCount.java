@@ -339,7 +339,8 @@ final class WorkCount {
     /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
     private void chargeJoin(InputWork edge, StoreWork work) {
         double steps = expressions.ofJoin(edge.input, passesOver(edge.source()));
-        double hottest = edge.supply.partnersOnOneShard() * observed.shape().shardCount();
+        double hottest = Math.min(edge.supply.partnersOnOneShard(), edge.sourceRows())
+                * observed.shape().shardCount();
         double once = edge.input.fill().isPresent()
                 ? steps + Math.max(0, hottest - edge.sourceRows()) * edge.expressionSteps
                 : ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));

@@ -154,7 +154,8 @@ public record JoinSample(
             return new JoinSample(
                     kept, left.columns.size(), partners, paired.scaled(1 / Math.max(1, matchesOfEach)), 1, 0);
         }
-        Sample rows = paired.where(join.condition());
+        boolean isMadeUp = (left.unique && !left.counts.isWhole()) || (right.unique && !right.counts.isWhole());
+        Sample rows = isMadeUp ? paired.whereMadeUp(join.condition(), left.width) : paired.where(join.condition());
         double matches = rows.size();
         if (join.kind() != JoinKind.INNER) {
             rows = rows.plus(left.unmatched(matches, 0, right.width));
@@ -205,7 +206,7 @@ public record JoinSample(
     }
 
     /** {@code keyed} has the side's columns, and then its join key. */
-    private record Side(int width, Sample columns, Sample keyed, KeyCounts counts, double keys) {
+    private record Side(int width, Sample columns, Sample keyed, KeyCounts counts, double keys, boolean unique) {
         static Side of(Source.Side side, Stored stored, int keyWidth) {
             Store store = stored.store;
             int width = side.columns().size();
@@ -225,7 +226,12 @@ public record JoinSample(
                     IntStream.range(width, width + keyWidth).boxed().toList());
 
             return new Side(
-                    width, columns, new Sample(keyed), counts, stored.unique ? columns.size() : counts.distinct());
+                    width,
+                    columns,
+                    new Sample(keyed),
+                    counts,
+                    stored.unique ? columns.size() : counts.distinct(),
+                    stored.unique);
         }
 
         double size() {

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Supervision;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 public record Sample(List<Row> rows) {
     public static final Sample EMPTY = new Sample(List.of());
     public static final Sample UNIT = new Sample(List.of(new Row(new Object[0], 1, 0)));
+
+    private static final double UNTELLING_SHARE = 0.1;
 
     /**
      * @param weight how many rows it stands for
@@ -118,6 +121,19 @@ public record Sample(List<Row> rows) {
         return passed.isEmpty() && !isWhole()
                 ? new Sample(List.of(new Row(rows.getFirst().values, size() / rows.size() / 2, 0)))
                 : new Sample(passed);
+    }
+
+    /**
+     * Like {@link #where}, for rows whose one partner, in the columns from {@code width} on, was made up. A condition on both, such as that a
+     * bid lies within its auction's time, may hold for nearly all real pairs and for hardly any of these. It is then taken to hold for half.
+     */
+    public Sample whereMadeUp(Expression filter, int width) {
+        Sample apart = where(Expressions.and(Expressions.conjuncts(filter).stream()
+                .filter(part -> Expressions.columns(part).length() <= width
+                        || Expressions.columns(part).nextSetBit(0) >= width)
+                .toList()));
+        Sample passed = where(filter);
+        return passed.size() < UNTELLING_SHARE * apart.size() ? apart.scaled(0.5) : passed;
     }
 
     public Sample select(List<Expression> columns) {
