@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.Plan;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -91,6 +93,36 @@ class CostModelTest {
                 .stepsPerShard();
 
         assertThat(steps.applyAsDouble("customer")).isGreaterThan(20 * steps.applyAsDouble("amount"));
+    }
+
+    /** It holds for every order's own customer, and for hardly any other. */
+    @Test
+    void aConditionOnBothSidesIsNotJudgedByPairsThatWereMadeUp() {
+        rig.glanceOnly();
+        Plan plan = rig.plan(with(
+                "SELECT o.id FROM orders o JOIN customers c ON c.id = o.id / 6 AND o.id + c.tier BETWEEN c.id * 6 AND c.id * 6 + 9"
+                        + " ORDER BY amount, o.id LIMIT 3"));
+        StoreId top = plan.transition().stores().stream()
+                .filter(Store.Ranking.class::isInstance)
+                .findFirst()
+                .orElseThrow()
+                .id();
+
+        WorkCount count =
+                rig.model(plan, Observations.Traffic.NONE, Budget.UNLIMITED).count();
+
+        assertThat(count.stores().get(top).rowsWritten).isGreaterThan(ORDERS / 5.0);
+    }
+
+    @Test
+    void aPartitionThatLiesOnOneShardTakesLonger() {
+        String query = "SELECT id, sum(amount) OVER (PARTITION BY id %% %d ORDER BY id) FROM orders";
+        IntToDoubleFunction steps = partitions -> EstimateRig.enlarged(
+                        rig.engine(), rig.live().dataflow(), rig.plan(with(query.formatted(partitions))), 1_000)
+                .basis()
+                .stepsPerShard();
+
+        assertThat(steps.applyAsDouble(1)).isGreaterThan(2 * steps.applyAsDouble(1_000));
     }
 
     @Test
