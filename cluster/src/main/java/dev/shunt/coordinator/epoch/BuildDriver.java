@@ -85,11 +85,8 @@ final class BuildDriver {
 
     /** Whether the last epoch saved a range or attached a backfill, which only a checkpoint makes safe. */
     boolean hasFinishedAStep() {
-        return hasSavedARange() || !lastOrder.agreed().computed().isEmpty();
-    }
-
-    boolean hasSavedARange() {
-        return !lastOrder.agreed().endedRanges().isEmpty();
+        BuildStatus before = lastOrder.agreed();
+        return !(before.endedRanges().isEmpty() && before.computed().isEmpty());
     }
 
     void epochStarted(BuildOrder order) {

@@ -13,7 +13,6 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,9 +32,6 @@ final class Checkpointer {
     /** A replay is one long epoch, and an epoch of eight times the writes takes about four times as long. */
     private static final double CONSOLIDATION = 1.5;
 
-    /** Most stages of a migration are short. With a checkpoint for each, the one that the swap needs would queue behind another. */
-    private static final Duration STEPS_SAVED_TOGETHER = Duration.ofMillis(600);
-
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
     private static final Duration SHORT_WAIT = Duration.ofMillis(200);
@@ -48,7 +44,7 @@ final class Checkpointer {
     private final ReplayDebt debt;
     private boolean saving;
     private boolean onOneHost;
-    private Optional<Duration> stepsDueAt = Optional.empty();
+    private boolean hasUnsavedStep;
     /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
     private double unsavedWork;
 
@@ -80,10 +76,9 @@ final class Checkpointer {
         pressureAfterEpoch = pressure;
     }
 
-    /** A migration has finished something that it must not have to do again. A range is a second of work, and is saved at once. */
-    void stepFinished(boolean isARange) {
-        Duration due = term.loop().now().plus(isARange ? Duration.ZERO : STEPS_SAVED_TOGETHER);
-        stepsDueAt = Optional.of(Collections.min(List.of(due, stepsDueAt.orElse(due))));
+    /** A migration has finished something that it must not have to do again. */
+    void stepFinished() {
+        hasUnsavedStep = true;
     }
 
     void progressed(FillProgress more) {
@@ -125,14 +120,13 @@ final class Checkpointer {
         if (saving || unsavedEpochs == 0) {
             return false;
         }
-        boolean wanted =
-                stepsDueAt.filter(at -> at.compareTo(term.loop().now()) <= 0).isPresent()
-                        || debt.isHolding()
-                        || progress.stream().anyMatch(FillProgress::finished)
-                        || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
-                        || pressure() >= PRESSURE_THAT_FORCES
-                        || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
-                        || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
+        boolean wanted = hasUnsavedStep
+                || debt.isHolding()
+                || progress.stream().anyMatch(FillProgress::finished)
+                || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
+                || pressure() >= PRESSURE_THAT_FORCES
+                || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
+                || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
         return wanted && canBeDurable();
     }
 
@@ -146,7 +140,7 @@ final class Checkpointer {
         saving = true;
         debt.cut();
         cutAt = term.loop().now();
-        stepsDueAt = Optional.empty();
+        hasUnsavedStep = false;
         unsavedWork = 0;
         unsavedEpochs = 0;
         progress = List.of();

@@ -391,7 +391,7 @@ final class EpochDriver {
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
         fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
         if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
-            checkpoints.stepFinished(fills.get().hasSavedARange());
+            checkpoints.stepFinished();
         }
         if (!forFills) {
             debt.computed(took, pace.timeFor(writes.rows() - writes.largeLoadRows()));
