@@ -56,11 +56,16 @@ final class FoundRows {
 
     /** About what decoding and adding them up takes of the heap. */
     long bytes(BitSet columns) {
-        long bytes = 2L * Long.BYTES * size * (2 + Math.min(shape.width(), columns.cardinality()));
+        long bytes = size * bytesOfRow(shape, columns);
         for (Piece piece : pieces) {
             bytes += piece.block.bytesOf(piece.size());
         }
         return bytes;
+    }
+
+    /** The same for one row, without its stored bytes. */
+    static long bytesOfRow(BatchShape shape, BitSet columns) {
+        return 2L * Long.BYTES * (2 + Math.min(shape.width(), columns.cardinality()));
     }
 
     /** They are then consolidated as they are. */

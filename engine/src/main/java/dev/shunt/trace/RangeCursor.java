@@ -19,6 +19,9 @@ import java.util.List;
 final class RangeCursor implements BatchCursor {
     private static final int GROWTH = 8;
 
+    /** Even a small run gives a step some rows, unless those of all runs would take more than this once they are decoded. */
+    private static final int BYTES_OF_LEAST_SHARES = 4 << 20;
+
     private final Trace trace;
     private final RowOrder order;
     private final BitSet columns;
@@ -69,9 +72,14 @@ final class RangeCursor implements BatchCursor {
     }
 
     private List<FoundRows.Piece> find() {
-
         var pieces = new ArrayList<FoundRows.Piece>();
         long stored = trace.storedRows();
+        long leastShare = 1
+                + Math.min(
+                        stepRows / 4,
+                        BYTES_OF_LEAST_SHARES
+                                / FoundRows.bytesOfRow(trace.shape(), columns)
+                                / trace.runs().size());
         EncodedKeys bound = end;
         int beyondBound = 0;
         for (int place = 0; place < trace.runs().size(); place++) {
@@ -80,7 +88,7 @@ final class RangeCursor implements BatchCursor {
                 // Shares leave some slack, so that the sum seldom has to be cut in two.
                 long share = run.rows() == stored
                         ? stepRows
-                        : Math.max(stepRows / 4 + 1, 15L * stepRows * run.rows() / stored / 16);
+                        : Math.max(leastShare, 15L * stepRows * run.rows() / stored / 16);
                 int before = pieces.size();
                 EncodedKeys stop = take(place, (int) share, bound, pieces);
                 bound = stop == null ? bound : stop;

@@ -22,6 +22,7 @@ import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
@@ -153,6 +154,22 @@ class TraceTest {
         assertThat(trace.lookup(ids(0, 6), Batches.allColumns(), work).toList()).hasSize(6);
         assertThat(trace.read(ALL, Batches.allColumns(), work).next().size()).isOne();
         assertThat(work.bytes()).isZero();
+    }
+
+    @Test
+    void manyRunsOfWideRowsAreReadInLittleMemory() {
+        Trace trace = Trace.empty(new BatchShape(RowOrder.byKey(1), 600, 1, new Combine.AddTotals(599)));
+        WeightedBatch rows = Batches.of(LongStream.rangeClosed(1, 300)
+                .mapToObj(id -> Weighted.of(1, Collections.nCopies(600, id).toArray()))
+                .toList());
+        for (int run = 0; run < 32; run++) {
+            trace = trace.insertConsolidated(rows, work);
+        }
+
+        assertThat(trace.read(ALL, Batches.allColumns(), work.child("a merge", 20 << 20)).toList().stream()
+                        .flatMap(sum -> IntStream.range(0, sum.size()).mapToObj(row -> sum.get(599, row))))
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(1, 300).mapToObj(id -> 32 * id).toList());
     }
 
     private Trace hugeRows() {
