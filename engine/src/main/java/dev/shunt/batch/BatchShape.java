@@ -35,6 +35,13 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         return combine instanceof Combine.AddTotals(int columns) ? columns : 0;
     }
 
+    /** How many of these rows may cancel an older one. A group that loses rows has a negative count, which is its first total. */
+    public long retractionsIn(WeightedBatch rows) {
+        return totals() > 0 && rows.size() > 0 && rows.columns()[width - totals()] instanceof Vector.Longs counts
+                ? new WeightedBatch(rows.columns(), counts.values(), rows.size()).negativeWeights()
+                : rows.negativeWeights();
+    }
+
     /** The columns without which rows cannot be added up: those of the order, and the totals. */
     public BitSet essentialColumns() {
         BitSet columns = order.columns();

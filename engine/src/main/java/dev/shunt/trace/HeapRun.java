@@ -68,7 +68,7 @@ final class HeapRun extends Run {
 
     @Override
     public long retractions() {
-        return batch.negativeWeights();
+        return shape.retractionsIn(batch);
     }
 
     @Override

@@ -25,7 +25,7 @@ public abstract class Run {
 
     public abstract long rows();
 
-    /** How many of its rows have a negative weight. */
+    /** How many of its rows may cancel an older one. */
     public abstract long retractions();
 
     /** What it takes in its file, or about what it takes on the heap. */

@@ -85,7 +85,7 @@ public final class RunWriter {
             from = until;
         }
         rows += batch.size();
-        retractions += batch.negativeWeights();
+        retractions += shape.retractionsIn(batch);
         waiting.clear();
         waitingRows = 0;
         waitingBytes = 0;

@@ -76,6 +76,31 @@ class LeaderStateTest {
         }
     }
 
+    @Test
+    void aTraceIsLookedUpByTheSameKeyAfterARestart() {
+        var shape = new BatchShape(RowOrder.byKey(2), 2, 1, new Combine.AddWeights(), 2);
+        state.put(TABLE, Map.of("rows", Trace.empty(shape).insert(rows(0, 10, 1), work)));
+        state.seal().close();
+        assertThat(state.copy().traces(TABLE).get("rows").shape()).isEqualTo(shape);
+    }
+
+    @Test
+    void groupsThatHaveLostAllTheirRowsLeaveTheDisk() {
+        state.put(
+                TABLE, Map.of("rows", Trace.empty(new BatchShape(RowOrder.byKey(1), 2, 1, new Combine.AddTotals(1)))));
+        for (long count : new long[] {1, -1}) {
+            WeightedBatch groups = Batches.of(LongStream.range(0, 5_000)
+                    .mapToObj(key -> Weighted.of(1, key, count))
+                    .toList());
+            state.put(TABLE, Map.of("rows", trace(TABLE).insert(groups, work)));
+            state.seal().close();
+            state.checkpoint();
+        }
+        state.seal().close();
+        state.seal().close();
+        assertThat(trace(TABLE).runs()).isEmpty();
+    }
+
     private void write(Space space, int from, int until, long weight) {
         state.put(space, Map.of("rows", trace(space).insert(rows(from, until, weight), work)));
         state.seal().close();
