@@ -9,6 +9,7 @@ import static dev.shunt.engine.Flows.dataflow;
 import static dev.shunt.engine.Flows.each;
 import static dev.shunt.engine.Flows.flow;
 import static dev.shunt.engine.Flows.index;
+import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.rows;
 import static dev.shunt.engine.Flows.stored;
@@ -16,6 +17,8 @@ import static dev.shunt.engine.Flows.sums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
@@ -24,7 +27,12 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.guard.NodeLimit;
+import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.engine.program.CompiledFlow;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.ProgramCompiler;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
@@ -145,7 +153,9 @@ class EngineTest {
 
     @Test
     void aShipmentOfManyPartsArrivesWholeInAnyOrder() {
-        Expression padding = new Expression.Constant("x".repeat(2000), Type.TEXT);
+        // Equal texts would be packed as one.
+        Expression padding =
+                Calls.of(Function.REPEAT, new Expression.Constant("x", Type.TEXT), new Expression.Column(2, Type.INT));
         Dataflow wide =
                 dataflow(FACTS, index(3, flow(stored(FACTS), List.of(column(1), column(0), column(2), padding))));
         EngineRig rig = EngineRig.inMemory(2, 4, 1);
@@ -154,6 +164,49 @@ class EngineTest {
         rig.write(wide, each(0, 8000, id -> row(FACTS, id, id + 1, id)));
 
         assertMatchesOracle(rig, wide);
+    }
+
+    @Test
+    void changesThatOutgrowTheirMemorySpillAndAreStillJoinedWhole() {
+        Dataflow joins =
+                dataflow(FACTS, OTHERS, FIRST, sums(4, joined(JoinKind.LEFT, FIRST, OTHERS), column(0), column(1)));
+        EngineRig rig = EngineRig.inMemory(2, 2, 1).within(NodeLimit.of(1 << 20, ThreadMeter.NONE));
+        rig.fill(joins, 1);
+        rig.write(joins, each(0, 10, id -> row(OTHERS, id, id, id)));
+        rig.write(joins, each(0, 40_000, id -> row(FACTS, id, id % 20, id)));
+        long read = rig.rowsRead();
+
+        rig.write(joins, each(0, 40_000, id -> row(FACTS, id, id % 19, -id)));
+
+        assertThat(rig.rowsRead() - read)
+                .as("the writes, the old rows, and the changes from their runs")
+                .isGreaterThan(4 * 40_000);
+        assertThat(rig.bytesHeld()).isZero();
+        assertMatchesOracle(rig, joins);
+    }
+
+    @Test
+    void anEditCompilesOnlyWhatItTouches() {
+        var compiler = new ProgramCompiler(2, Sizes.STANDARD);
+        Program before = compiler.compile(dataflow(FACTS, FIRST, SECOND));
+
+        Program after =
+                compiler.compile(dataflow(FACTS, byGroup(3, FACTS), sums(4, stored(FIRST), column(2), column(1))));
+
+        assertThat(after.node(FIRST.id()).operator())
+                .isSameAs(before.node(FIRST.id()).operator());
+        assertThat(flowFrom(after, 0)).isSameAs(flowFrom(before, 0));
+        assertThat(flowFrom(after, 1)).isNotSameAs(flowFrom(before, 1));
+    }
+
+    private static CompiledFlow flowFrom(Program program, int level) {
+        return program.levels()
+                .get(level)
+                .sources()
+                .getFirst()
+                .inputs()
+                .getFirst()
+                .flow();
     }
 
     @Test

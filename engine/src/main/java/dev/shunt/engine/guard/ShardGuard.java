@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -220,6 +221,13 @@ public final class ShardGuard implements WorkMonitor {
     public void countEntries(long rows, long longBytes) {
         keep(longBytes);
         countSteps(rows * WorkLimit.STEPS_PER_ENTRY + longBytes / LONG_BYTES_PER_STEP);
+    }
+
+    /** Counts the changes that a store makes of so many rows, beyond an update for each. One new row can move all of a ranking. */
+    public Consumer<WeightedBatch> changeCounter(long rowsAdded) {
+        var explained = new AtomicLong(2 * rowsAdded);
+        return changes -> countSteps(
+                WorkLimit.STEPS_PER_CHANGE * Math.clamp(-explained.addAndGet(-changes.size()), 0L, changes.size()));
     }
 
     /** The running store, or its backfill, is about to take some rows. */

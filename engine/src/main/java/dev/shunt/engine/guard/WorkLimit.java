@@ -12,6 +12,9 @@ public record WorkLimit(long ordinarySteps, long excessSteps) {
     /** A changed entry is sent, probed, written and kept in memory until a checkpoint. */
     static final int STEPS_PER_ENTRY = 16;
 
+    /** A store's old or new row is held until its readers have run. */
+    static final int STEPS_PER_CHANGE = 4;
+
     /** A write may retract one entry and insert another, each of a few hundred bytes. */
     private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
 

@@ -136,7 +136,7 @@ public final class ShardEpoch {
             guard.expectEntries(rows);
 
             fed.put(node.index(), additions);
-            apply(node, additions, _ -> {}, work);
+            apply(node, additions, guard.changeCounter(rows), work);
         }
     }
 

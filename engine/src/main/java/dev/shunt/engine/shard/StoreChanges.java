@@ -30,8 +30,6 @@ import java.util.function.Supplier;
 final class StoreChanges implements StoreRows, AutoCloseable {
     private static final Vector NULLS = Vector.repeating(null);
 
-    private static final long MOST_BUFFERS = 8;
-
     private final Store store;
     private final Map<String, Trace> before;
     private final Supplier<RunStore> runs;
@@ -74,7 +72,7 @@ final class StoreChanges implements StoreRows, AutoCloseable {
         width = rows.columns().length;
         bytes += rows.heapBytes();
         batches.add(rows);
-        if (spilled != null || size > MOST_BUFFERS * work.sizes().bufferRows() || !memory.tryResize(bytes)) {
+        if (spilled != null || batches.size() > work.sizes().bufferRows() || !memory.tryResize(bytes)) {
             spilled = addBatchesTo(spilled == null ? newBuilder() : spilled);
             batches.clear();
             memory.close();

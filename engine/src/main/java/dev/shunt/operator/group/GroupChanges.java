@@ -22,7 +22,7 @@ final class GroupChanges {
     private final GroupColumns columns;
     private final Map<String, Trace> before;
     private final Map<String, Trace> added;
-    private final Map<String, Trace> after;
+    private final NewExtremes extremes;
     private final WorkContext work;
     private final List<Part> touched = new ArrayList<>();
 
@@ -37,7 +37,7 @@ final class GroupChanges {
         this.columns = new GroupColumns(parts, wanted, work);
         this.before = before;
         this.added = added;
-        this.after = after;
+        this.extremes = new NewExtremes(parts, columns, added, after, work);
         this.work = work;
         for (String name : added.keySet()) {
             if (columns.needs(parts.named(name))) {
@@ -86,7 +86,7 @@ final class GroupChanges {
                         next[column] = Totals.add(old[column], amounts[column], keys.size());
                     }
                 }
-            } else if (!columns.fetch(part, after.get(part.name()), keys, next)) {
+            } else if (!extremes.update(part, keys, next)) {
                 return null;
             }
         }

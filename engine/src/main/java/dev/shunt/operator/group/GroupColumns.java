@@ -24,6 +24,7 @@ final class GroupColumns {
     private final BitSet wanted;
     private final WorkContext work;
     private final int keyWidth;
+    private boolean metNegatives;
 
     GroupColumns(GroupParts parts, BitSet wanted, WorkContext work) {
         this.parts = parts;
@@ -101,7 +102,7 @@ final class GroupColumns {
         BitSet stored = storedColumns(part);
         KeyedCursor found = part.isTotals()
                 ? trace.lookup(keys, stored, work)
-                : Projected.ofKeyed(trace.lookupFirst(keys, 1, stored, work), rows -> rows);
+                : Projected.ofKeyed(trace.lookupFirst(keys, 1, stored, work), this::noteNegatives);
         var absent = new Vector[trace.shape().width()];
         for (int column = stored.nextSetBit(0); column >= 0; column = stored.nextSetBit(column + 1)) {
             absent[column] = part.isTotals() ? Totals.ZEROS : NULLS;
@@ -132,6 +133,16 @@ final class GroupColumns {
                         : trace.shape().concatenate(pieces).select(places, places.length),
                 into);
         return true;
+    }
+
+    private WeightedBatch noteNegatives(WeightedBatch rows) {
+        metNegatives |= rows.hasNegativeWeight();
+        return rows;
+    }
+
+    /** Whether any value that was retracted more often than it was fed lay before an extreme that has been fetched. */
+    boolean metNegatives() {
+        return metNegatives;
     }
 
     /** Whether each group has a row. */

@@ -8,6 +8,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampleLimit;
@@ -311,12 +312,12 @@ class NodeLimitTest {
         write(10_000, id -> row(id, id * 7919L % 10_000, ""));
         String median = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY %s) FROM t GROUP BY id %% 2";
 
-        long whole = allocatedBy(() -> apply(median.formatted("n * 2"), 10_000));
+        long whole = rowsReadBy(() -> apply(median.formatted("n * 2"), 10_000));
         apply("SELECT 1");
-        long inPieces = allocatedBy(() -> apply(median.formatted("n"), 50));
+        long inPieces = rowsReadBy(() -> apply(median.formatted("n"), 50));
 
         assertThat(read()).containsExactlyInAnyOrder("[4999.0]", "[5000.0]");
-        assertThat(inPieces).isLessThan(3 * whole);
+        assertThat(inPieces).isLessThan(2 * whole);
     }
 
     @Test
@@ -344,6 +345,21 @@ class NodeLimitTest {
         assertThat(read()).containsExactly("[800060001]");
 
         assertStopped(() -> write(1, _ -> row(-2, -1, "")));
+    }
+
+    @Test
+    void itIsStoppedWhileTooManyMoveAndBeforeItsReadersRun() {
+        apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
+        write(40_000, id -> row(id, id, ""));
+        engine.limitWork(new WorkLimit(0, 200_000));
+
+        assertStopped(() -> write(1, _ -> row(-1, -1, "")))
+                .isInstanceOfSatisfying(
+                        StoreFailure.class,
+                        failure -> assertThat(failure.stores())
+                                .map(live.dataflow().storesById()::get)
+                                .singleElement()
+                                .isInstanceOf(Store.Ranking.class));
     }
 
     @Test
@@ -427,6 +443,12 @@ class NodeLimitTest {
                 .isInstanceOfSatisfying(
                         StoreFailure.class,
                         failure -> assertThat(failure.stores()).isNotEmpty());
+    }
+
+    private long rowsReadBy(Runnable work) {
+        long before = engine.rowsRead();
+        work.run();
+        return engine.rowsRead() - before;
     }
 
     private static long allocatedBy(Runnable work) {
