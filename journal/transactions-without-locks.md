@@ -1,6 +1,6 @@
 # Transactions without locks
 
-*Since then a `DELETE` by key [counts its rows](counting-a-blind-delete.md), and updates may be [of any size](large-updates.md).*
+*Since then a `DELETE` by key [counts its rows](counting-a-blind-delete.md), and updates may be [of any size](large-updates.md). Those by key [wait for no epoch](small-writes.md).*
 
 Except where a number is given, this was reasoned and then tested for correctness, and no alternative was timed.
 

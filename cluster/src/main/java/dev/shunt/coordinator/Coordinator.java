@@ -241,6 +241,7 @@ final class Coordinator {
             term.wake();
             locks.review();
             turns.review();
+            pending.review();
             if (imports.hasReached(Import.Stage.OVER)) {
                 term.sources().review();
             }

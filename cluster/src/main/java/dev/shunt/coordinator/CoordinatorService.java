@@ -58,7 +58,7 @@ public final class CoordinatorService implements Ledger.Leadership {
             KeyReader keyReader) {
         surroundings = new Surroundings(
                 loop, transport, log, ledger, shape, limits, new Planner(), background, sources, keyReader);
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.WRITE,
                 (_, part) -> loop.submit(() -> coordinator
                         .map(current -> current.write(part))
@@ -67,10 +67,10 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serve(
                 ToCoordinator.RECENT_WRITES,
                 (_, request) -> loop.submit(() -> current().recentWrites(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.LOCK,
                 (_, request) -> loop.submit(() -> current().locks().lock(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.UNLOCK,
                 (_, request) -> loop.submit(() -> current().locks().unlock(request)));
         transport.serve(
@@ -82,16 +82,16 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serve(
                 ToCoordinator.ROUTES,
                 (_, request) -> loop.submit(() -> current().route(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.FRONTIER,
                 (_, request) -> loop.submit(() -> current().frontier(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.PENDING,
                 (_, request) -> loop.submit(() -> current().pending(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.PENDING_ROWS,
                 (_, request) -> loop.submit(() -> current().pendingRows(request)));
-        transport.serve(
+        transport.serveDirectly(
                 ToCoordinator.END_TURN, (_, turn) -> loop.submit(() -> current().endTurn(turn)));
         transport.serve(
                 ToCoordinator.LAYOUT,

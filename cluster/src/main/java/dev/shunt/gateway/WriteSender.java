@@ -131,17 +131,19 @@ final class WriteSender {
 
     private static List<ChangeBlock> cut(List<RowChange> changes) {
         var blocks = new ArrayList<ChangeBlock>();
-        var block = new ChangeBlock.Builder();
-        for (RowChange change : changes) {
-            // A larger one, as only a restore writes, is in a load.
-            Write.checkSize(change, Write.MAX_ROW_BYTES);
-            if (block.size() >= PIECE_BYTES) {
-                blocks.add(block.build());
-                block = new ChangeBlock.Builder();
+        int next = 0;
+        do {
+            int first = next;
+            int bytes = 0;
+            for (; next < changes.size() && bytes < PIECE_BYTES; next++) {
+                // A larger one, as only a restore writes, is in a load.
+                Write.checkSize(changes.get(next), Write.MAX_ROW_BYTES);
+                bytes += ChangeBlock.Builder.sizeOf(changes.get(next));
             }
-            block.add(change);
-        }
-        blocks.add(block.build());
+            var block = new ChangeBlock.Builder(bytes);
+            changes.subList(first, next).forEach(block::add);
+            blocks.add(block.build());
+        } while (next < changes.size());
         return blocks;
     }
 

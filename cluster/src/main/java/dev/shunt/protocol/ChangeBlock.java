@@ -13,13 +13,13 @@ public record ChangeBlock(byte[] bytes, int rows) {
     public static final ChangeBlock EMPTY = new ChangeBlock(new byte[0], 0);
 
     public Cursor cursor() {
-        return new Cursor(bytes, 0);
+        return new Cursor(bytes);
     }
 
     /** One that stands on the change with this {@link Cursor#offset}. */
     public Cursor at(int offset) {
-        var cursor = new Cursor(bytes, offset);
-        cursor.next();
+        Cursor cursor = cursor();
+        cursor.moveTo(offset);
         return cursor;
     }
 
@@ -43,9 +43,13 @@ public record ChangeBlock(byte[] bytes, int rows) {
         private int keyEnd;
         private int end;
 
-        private Cursor(byte[] bytes, int offset) {
+        private Cursor(byte[] bytes) {
             this.bytes = bytes;
+        }
+
+        void moveTo(int offset) {
             end = offset;
+            next();
         }
 
         public boolean next() {
@@ -92,6 +96,10 @@ public record ChangeBlock(byte[] bytes, int rows) {
         /** Whether the two change the same key of the same table. */
         public boolean hasKeyOf(Cursor other) {
             return Arrays.equals(bytes, start, keyEnd, other.bytes, other.start, other.keyEnd);
+        }
+
+        int compareKeyTo(Cursor other) {
+            return Arrays.compareUnsigned(bytes, keyStart(), keyEnd, other.bytes, other.keyStart(), other.keyEnd);
         }
 
         public RowChange toChange() {

@@ -13,9 +13,27 @@ import java.util.Optional;
  */
 public record KeysWritten(List<KeyBounds> bounds, Optional<long[]> hashes) {
     public static KeysWritten of(ChangeBlock changes) {
-        var keys = new Builder(changes.rows());
-        changes.forEach(keys::add);
-        return keys.build(true);
+        var bounds = new KeyBounds.Builder();
+        var hashes = new long[changes.rows()];
+        int row = 0;
+        ChangeBlock.Cursor change = changes.cursor();
+        for (boolean more = change.next(); more; ) {
+            // A statement's changes lie together, and only the least and the greatest of their keys are copied.
+            ChangeBlock.Cursor least = changes.at(change.offset());
+            ChangeBlock.Cursor greatest = changes.at(change.offset());
+            int table = change.table();
+            for (; more && change.table() == table; more = change.next()) {
+                hashes[row++] = change.keyHash();
+                if (change.compareKeyTo(greatest) > 0) {
+                    greatest.moveTo(change.offset());
+                } else if (change.compareKeyTo(least) < 0) {
+                    least.moveTo(change.offset());
+                }
+            }
+            bounds.add(new StoreId(table), least.key());
+            bounds.add(new StoreId(table), greatest.key());
+        }
+        return new KeysWritten(bounds.build(), Optional.of(hashes));
     }
 
     public List<StoreId> tables() {

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -50,6 +51,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final EventLoopGroup threads;
     private final EventLoop ownCalls;
     private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
+    private final Map<String, Function<Object, CompletableFuture<?>>> directHandlers = new ConcurrentHashMap<>();
     private final Map<NodeId, String> givenEndpoints;
     private final AtomicLong calls = new AtomicLong();
     private boolean started;
@@ -164,6 +166,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request) {
+        Function<Object, CompletableFuture<?>> own = to.equals(self) ? directHandlers.get(endpoint.name()) : null;
+        if (own != null) {
+            return attempt(() -> own.apply(request).thenApply(endpoint.reply()::cast))
+                    .exceptionally(error -> {
+                        throw Failure.of(error).toException();
+                    });
+        }
         return attempt(() -> {
             Message message = message(Message.Kind.REQUEST, endpoint, request);
             CompletableFuture<Message> answer = to.equals(self) ? answerLocally(message) : link(to).call(message);
@@ -194,6 +203,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
         services.add(endpoint, handler);
+        directHandlers.remove(endpoint.name());
+    }
+
+    @Override
+    public <Q, R> void serveDirectly(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+        serve(endpoint, handler);
+        directHandlers.put(
+                endpoint.name(),
+                request -> handler.handle(self, endpoint.request().cast(request)));
     }
 
     @Override

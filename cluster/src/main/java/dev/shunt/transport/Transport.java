@@ -21,6 +21,14 @@ public interface Transport {
     /** The handler runs on a network thread and must not block. */
     <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler);
 
+    /**
+     * As {@link #serve}, but this node's own calls may skip the encoding, and run the handler on the caller's thread. It must only pass
+     * the work on, and nobody may change a request or a reply.
+     */
+    default <Q, R> void serveDirectly(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+        serve(endpoint, handler);
+    }
+
     /** The peers that have not answered this node's pings for some seconds. */
     Set<NodeId> silentPeers();
 

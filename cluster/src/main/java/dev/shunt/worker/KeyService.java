@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
 /** Tells gateways which keys of a table have rows. */
 record KeyService(EpochStates epochs, Executor threads) {
     void serve(Transport transport) {
-        transport.serve(
+        transport.serveDirectly(
                 ToWorker.FIND_KEYS, (_, request) -> CompletableFuture.supplyAsync(() -> find(request), threads));
     }
 

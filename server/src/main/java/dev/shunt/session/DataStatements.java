@@ -6,10 +6,8 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.expression.Typing;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
-import dev.shunt.session.bind.Binder;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.syntax.Command;
@@ -88,10 +86,8 @@ final class DataStatements {
     void checkSyntax(Prepared statement) {
         if (statement.isWrite()) {
             makeRoomToBind(statement);
-            if (Binder.isLiteralWrite(
-                    statement.sql(),
-                    settings.searchPath().over(database.recentCatalog()),
-                    new Typing(settings.timeZone()))) {
+            if (statement.bindAsLiteralWrite(
+                    database.recentCatalog(), settings, statement.length() <= LARGE_STATEMENT_CHARACTERS)) {
                 return;
             }
         }

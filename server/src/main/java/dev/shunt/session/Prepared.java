@@ -45,6 +45,9 @@ public final class Prepared {
     private SearchPath boundBy;
     private BoundStatement bound;
 
+    /** Whether that was before the earlier statements of its text had run, which may set another time zone. */
+    private boolean boundAhead;
+
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
@@ -144,18 +147,43 @@ public final class Prepared {
         SearchPath path = settings.searchPath();
         Typing typing = typingIn(settings.timeZone(), path);
         if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
-            bound = bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, parameterTypes), catalog);
-            parameterTypes = bound.parameterTypes();
-            boundAgainst = catalog;
-            boundIn = typing;
-            boundBy = path;
+            keep(
+                    bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, parameterTypes), catalog),
+                    catalog,
+                    typing,
+                    path);
         }
+        boundAhead = false;
         return bound;
+    }
+
+    /**
+     * Whether it is one of the writes that ingest consists of, and so has no syntax error.
+     *
+     * @param keeps whether there is room to keep the result until the statement's turn, which then need not bind it again
+     */
+    boolean bindAsLiteralWrite(Catalog catalog, Settings settings, boolean keeps) {
+        var typing = new Typing(settings.timeZone());
+        SearchPath path = settings.searchPath();
+        Optional<BoundStatement> write = Binder.bindLiteralWrite(sql(), path.over(catalog), typing);
+        if (keeps && write.isPresent() && write.get().parameterTypes().isEmpty()) {
+            keep(write.get(), catalog, typing, path);
+            boundAhead = true;
+        }
+        return write.isPresent();
+    }
+
+    private void keep(BoundStatement statement, Catalog catalog, Typing typing, SearchPath path) {
+        bound = statement;
+        parameterTypes = statement.parameterTypes();
+        boundAgainst = catalog;
+        boundIn = typing;
+        boundBy = path;
     }
 
     /** As in PostgreSQL, literals keep their first reading until the search path changes. A COPY is read afresh each time. */
     private Typing typingIn(Zone zone, SearchPath path) {
-        boolean keepsLiterals = path.equals(boundBy) && !(command instanceof Command.CopyTo);
+        boolean keepsLiterals = !boundAhead && path.equals(boundBy) && !(command instanceof Command.CopyTo);
         return new Typing(zone, keepsLiterals ? boundIn.literalZone() : zone);
     }
 

@@ -120,6 +120,16 @@ class SharedLookupsTest {
     }
 
     @Test
+    void aWriteThatWasBoundAheadHeedsTheSettingsBeforeIt() throws SQLException {
+        rig.database().define("CREATE TABLE event (seen TIMESTAMPTZ PRIMARY KEY)");
+        try (Connection client = rig.connect("preferQueryMode=simple")) {
+            execute(client, "SET TIME ZONE 'UTC'; FLUSH");
+            execute(client, "SET TIME ZONE 'Asia/Tokyo'; INSERT INTO event VALUES ('2030-01-01 12:00')");
+            assertThat(rows(client, "SELECT seen::text FROM event")).isEqualTo("2030-01-01 12:00:00+09");
+        }
+    }
+
+    @Test
     void aFlushMessageGetsTheCount() throws IOException {
         try (RawClient client = RawClient.connected(rig.port())) {
             client.prepare("", "DELETE FROM item WHERE id = 1").send('E', "", 0).send('H');

@@ -23,9 +23,10 @@ record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) 
                 .map(node -> shares.computeIfAbsent(node, _ -> new Share()))
                 .toList();
         for (Portion portion : writes.portions()) {
-            portion.changes()
-                    .forEach(change ->
-                            byShard.get(change.shard(leaders.size())).changes.add(change));
+            for (ChangeBlock.Cursor change = portion.changes().cursor(); change.next(); ) {
+                byShard.get(change.shard(leaders.size())).changes.add(change);
+            }
+
             for (LoadFile file : portion.files()) {
                 file.shards().stream()
                         .map(shard -> byShard.get(shard.number()))

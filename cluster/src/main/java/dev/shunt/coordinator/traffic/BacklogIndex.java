@@ -42,7 +42,7 @@ final class BacklogIndex {
             long number = blocks.size();
             blocks.add(block);
             // Large rows and empty blocks must fill it too, as it keeps them in memory.
-            rows += 1 + block.rows() + (block.bytes().length >> 10);
+            rows += 1 + block.rows() + (block.bytes().length >> 8);
             for (ChangeBlock.Cursor change = block.cursor(); change.next(); ) {
                 long place = number << Integer.SIZE | change.offset();
                 long hash = change.keyHash();
@@ -83,6 +83,12 @@ final class BacklogIndex {
         }
         while (!withFiles.isEmpty() && withFiles.getFirst().point <= from) {
             withFiles.removeFirst();
+        }
+    }
+
+    void forgetUpTo(CommitPoint point) {
+        if (point.position() > from) {
+            startAfter(point);
         }
     }
 

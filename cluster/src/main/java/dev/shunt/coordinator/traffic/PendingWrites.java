@@ -68,6 +68,13 @@ public final class PendingWrites {
         return ask(PendingWrites::rethrow, (frontier, locks, _) -> rows(keys, frontier.orElseThrow(), locks));
     }
 
+    /** While nobody asks, the index must not keep in memory what the ledger has let go. */
+    public void review() {
+        if (questions.isEmpty()) {
+            index.forgetUpTo(term.state().checkpoint().point());
+        }
+    }
+
     /** Deleting the rows to blame may be how that is mended. */
     private static Optional<Frontier> noneIfEpochsHaveStopped(Throwable failure) {
         return Futures.cause(failure) instanceof SqlException error && error.state() == SqlState.INTERNAL_ERROR

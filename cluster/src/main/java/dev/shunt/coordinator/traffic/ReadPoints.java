@@ -142,26 +142,34 @@ public final class ReadPoints {
         confirming = true;
         List<Question> batch = List.copyOf(unconfirmed);
         unconfirmed.clear();
-        term.await(
-                term.log().confirmLead(term.number()),
-                _ -> {
-                    confirming = false;
-                    CommitPoint committed = term.ledger().committed();
-                    // No read may be older than one that has used an interim epoch.
-                    CommitPoint latest = term.ledger().latest().point();
-                    batch.forEach(question -> confirmed.add(new Confirmed(
-                            question,
-                            question.request.flush()
-                                    ? committed
-                                    : Collections.max(List.of(latest, question.request.atLeast())))));
-                    if (term.hasEnded()) {
-                        refuse(batch);
-                    }
-                },
-                _ -> {
-                    confirming = false;
-                    refuse(batch);
-                });
+        term.loop()
+                .await(
+                        term.log().confirmLead(term.number()),
+                        _ -> {
+                            confirming = false;
+                            CommitPoint committed = term.ledger().committed();
+                            // No read may be older than one that has used an interim epoch.
+                            CommitPoint latest = term.ledger().latest().point();
+                            batch.forEach(question -> confirmed.add(new Confirmed(
+                                    question,
+                                    question.request.flush()
+                                            ? committed
+                                            : Collections.max(List.of(latest, question.request.atLeast())))));
+                            if (term.hasEnded()) {
+                                refuse(batch);
+                                return;
+                            }
+                            review();
+                            if (!confirmed.isEmpty()) {
+                                // They may need an epoch. Those that were answered at once concern no other part.
+                                term.wake();
+                            }
+                        },
+                        _ -> {
+                            confirming = false;
+                            refuse(batch);
+                            term.wake();
+                        });
     }
 
     private static void refuse(List<Question> questions) {

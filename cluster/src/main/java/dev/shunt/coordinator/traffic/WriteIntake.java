@@ -368,24 +368,43 @@ public final class WriteIntake {
             bytesInFlight -= bytes;
             filedRowsInFlight -= filedRows;
         };
-        term.await(
-                term.append(new Entry(term.number(), new Step.AcceptWrites(parts, largeRows(parts.getFirst()), cleared))
-                        .encode()),
-                verdict -> {
-                    landed.run();
-                    for (int i = 0; i < batch.size(); i++) {
-                        answer(
-                                batch.get(i),
-                                verdict.applied()
-                                        ? verdict.writes().get(i)
-                                        : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
-                    }
-                },
-                failure -> {
-                    landed.run();
-                    batch.forEach(waiting -> waiting.result.completeExceptionally(
-                            new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
-                });
+        boolean wasIdle = term.ledger().unpublishedRows() == 0;
+        term.loop()
+                .await(
+                        term.append(new Entry(
+                                        term.number(),
+                                        new Step.AcceptWrites(parts, largeRows(parts.getFirst()), cleared))
+                                .encode()),
+                        verdict -> {
+                            landed.run();
+                            for (int i = 0; i < batch.size(); i++) {
+                                answer(
+                                        batch.get(i),
+                                        verdict.applied()
+                                                ? verdict.writes().get(i)
+                                                : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
+                            }
+                            goOnAfter(parts, wasIdle);
+                        },
+                        failure -> {
+                            landed.run();
+                            term.wake();
+                            batch.forEach(waiting -> waiting.result.completeExceptionally(
+                                    new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                        });
+    }
+
+    /** Most entries only add to an epoch that is not due yet, so the coordinator's other parts can wait for its next tick. */
+    private void goOnAfter(List<WritePart> parts, boolean wasIdle) {
+        if (wasIdle
+                || term.hasEnded()
+                || term.ledger().hasLargeLoad()
+                || term.ledger().unpublishedRows() >= pace.epochRows()
+                || parts.stream().anyMatch(part -> part.load().isPresent())) {
+            term.wake();
+        } else {
+            send();
+        }
     }
 
     private void abandonStalled() {

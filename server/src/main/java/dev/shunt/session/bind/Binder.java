@@ -8,6 +8,7 @@ import dev.shunt.sql.LocatedException;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Binds by the cheaper of two means, and locates errors in the whole of what the client sent. */
@@ -19,9 +20,9 @@ public final class Binder {
                 .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, typing, parameterTypes)));
     }
 
-    /** Whether the cheaper means binds it, so that it need never meet the general parser. */
-    public static boolean isLiteralWrite(Span sql, Schema schema, Typing typing) {
-        return LiteralWriteBinder.bind(sql, schema, typing, List.of()).isPresent();
+    /** Present if the cheaper means binds it, so that it need never meet the general parser. */
+    public static Optional<BoundStatement> bindLiteralWrite(Span sql, Schema schema, Typing typing) {
+        return LiteralWriteBinder.bind(sql, schema, typing, List.of());
     }
 
     /** For a statement that {@linkplain BoundStatement#needsValues needs its values}. */

@@ -293,9 +293,10 @@ public final class Transaction {
      */
     public void delete(Store.Table table, List<RowChange> deletions, RowCount count) {
         deletions.forEach(this::countEarlierDeletionOf);
-        Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
-        for (RowChange deletion : deletions) {
-            byte[] own = uncommitted.isEmpty() ? null : uncommitted.get().latest(deletion.key(), buffer.size());
+        byte[][] ownRows = buffer.lastRowsOf(table.id(), deletions);
+        for (int i = 0; i < ownRows.length; i++) {
+            RowChange deletion = deletions.get(i);
+            byte[] own = ownRows[i];
             if (own != null && own.length > 0) {
                 write(deletion);
                 count.add();

@@ -11,6 +11,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class WriteBuffer implements AutoCloseable {
 
     /** False during a step, and so after one that has failed. */
     private boolean intact = true;
+
+    /** So many comparisons of keys cost about as much as an index of a few hundred. */
+    private long comparisonsLeft = 20_000;
 
     private long readCount;
     private long count;
@@ -159,6 +163,26 @@ public final class WriteBuffer implements AutoCloseable {
         }
         intact = true;
         return Optional.ofNullable(indexes.get(table));
+    }
+
+    /** For each of these changes of one table, the last row that its key has been given: empty if it was deleted, and null if it has none. */
+    byte[][] lastRowsOf(StoreId table, List<RowChange> wanted) {
+        requireIntact();
+        var rows = new byte[wanted.size()][];
+        long comparisons = count * wanted.size();
+        if (load.isPresent() || indexes.containsKey(table) || comparisons > comparisonsLeft) {
+            changesOf(table)
+                    .ifPresent(index ->
+                            Arrays.setAll(rows, i -> index.latest(wanted.get(i).key(), count)));
+        } else if (changedTables.contains(table)) {
+            comparisonsLeft -= comparisons;
+            for (RowChange change : changes) {
+                for (int i = 0; change.table().equals(table) && i < rows.length; i++) {
+                    rows[i] = Arrays.equals(change.key(), wanted.get(i).key()) ? change.row() : rows[i];
+                }
+            }
+        }
+        return rows;
     }
 
     /** {@code tables} are the definitions that the rows were checked against. */
