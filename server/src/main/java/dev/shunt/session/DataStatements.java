@@ -150,7 +150,7 @@ final class DataStatements {
             // Its rows would have to wait in memory behind the earlier counts.
             transaction.countDeletions();
         }
-        return resultOf(affected);
+        return resultOf(statement, affected);
     }
 
     private Affected write(Prepared statement, List<Object> parameters) {
@@ -199,7 +199,8 @@ final class DataStatements {
         return new RowQueues.Ended<>(transaction.commit(), affected);
     }
 
-    private static Result resultOf(Affected affected) {
+    private static Result resultOf(Prepared statement, Affected affected) {
+        statement.promiseLastBound();
         return affected.fields()
                 .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected::tag))
                 .orElseGet(() -> new Result.Written(affected::tag));
@@ -215,7 +216,7 @@ final class DataStatements {
                     shared.isPresent() ? shared.get() : commitAlone(statement, parameters, mustRead);
             Optional<SqlException> refusal = ended.refusal();
             if (refusal.isEmpty()) {
-                Result result = resultOf(ended.result());
+                Result result = resultOf(statement, ended.result());
                 return result instanceof Result.Rows rows ? rows.asCommitted() : result;
             } else if (attempt == MAX_ATTEMPTS) {
                 throw refusal.get();

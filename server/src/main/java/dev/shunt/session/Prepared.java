@@ -193,7 +193,10 @@ public final class Prepared {
         if (values.size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
-        promise(general);
+        // A write may be bound again, against a newer version, before the client hears of its columns.
+        if (!isWrite() || promisedFields != null) {
+            promise(general);
+        }
         return general.needsValues()
                 ? bindBy(
                         (sql, schema) -> Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, values),
@@ -214,6 +217,11 @@ public final class Prepared {
         }
         promisedFields = fields.orElse(null);
         return fields;
+    }
+
+    /** The client is about to get the result of a write, as it was last bound. */
+    void promiseLastBound() {
+        promise(bound);
     }
 
     Span sql() {

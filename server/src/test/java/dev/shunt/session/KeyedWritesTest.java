@@ -79,6 +79,20 @@ class KeyedWritesTest {
     }
 
     @Test
+    void aPendingRowGetsTheColumnThatHasJustBeenAdded() throws SQLException {
+        try (Connection client = rig.connect("preferQueryMode=simple")) {
+            execute(connection, "INSERT INTO item (id, qty) VALUES (3, 30), (4, 40)");
+            database.define(ServerRig.TABLES.replace("DEFAULT 7", "DEFAULT 7, a INT DEFAULT 5"));
+            assertThat(rows(client, "UPDATE item SET a = a + 1 WHERE id = 3 RETURNING qty, a"))
+                    .isEqualTo("30,6");
+
+            database.define(ServerRig.TABLES.replace("DEFAULT 7", "DEFAULT 7, a INT DEFAULT 5, b INT DEFAULT 9"));
+            assertThat(rows(client, "UPDATE item SET qty = qty + 1 WHERE id = 4 RETURNING *"))
+                    .endsWith(",41,5,9");
+        }
+    }
+
+    @Test
     void updatesOfOneRowShareCommitsAndEachSeesTheOneBefore() throws SQLException {
         long before = database.commits();
         List<CompletableFuture<String>> answers = queue(Collections.nCopies(20, INCREMENT));
