@@ -29,7 +29,7 @@ final class RunMerge implements BatchCursor {
         this.runs = new ArrayList<>(trace.runs());
         this.store = store;
         this.work = work;
-        mostLeft = 2 * work.sizes().mergedRuns();
+        mostLeft = 6 * work.sizes().mergedRuns();
     }
 
     @Override
@@ -39,7 +39,7 @@ final class RunMerge implements BatchCursor {
                 return null;
             }
             runs.sort(Comparator.comparingLong(Run::rows));
-            List<Run> smallest = runs.subList(0, Math.min(runs.size(), 4 * mostLeft));
+            List<Run> smallest = runs.subList(0, Math.min(runs.size(), 2 * mostLeft));
             var some = new Trace(shape, List.copyOf(smallest));
             smallest.clear();
             rows = some.merge(some.runs(), work);

@@ -38,7 +38,7 @@ final class ShuffleMemory {
 
     /** Larger sorts only miss the processor's cache more, and keep others from running beside them. */
     long mostBytesOfASort() {
-        return Math.min(64 << 20, heapBytes / 32);
+        return Math.min(64 << 20, heapBytes / 20);
     }
 
     synchronized void piled(long bytes) {
