@@ -23,6 +23,8 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,9 +98,19 @@ final class Sandbox implements AutoCloseable {
         var rows = new ArrayList<Object[]>();
         for (Flow flow : readable.flows()) {
             states.forEach((shard, state) -> rows.addAll(PlainEvaluation.rowsOf(
-                    new FlowReader(state, shard, stores::get, flow, _ -> {}).within(List.of()))));
+                    new FlowReader(state, shard, stores::get, flow, lender()).within(List.of()))));
         }
         return Optional.of(rows);
+    }
+
+    /** A window that no store reads is computed only when it is read, so no epoch has met its largest partition. */
+    private static LongConsumer lender() {
+        var lent = new AtomicLong();
+        return bytes -> {
+            if (lent.addAndGet(bytes) > MEMORY.bytes() && bytes > 0) {
+                throw new SqlException(SqlState.OUT_OF_MEMORY, "too much memory for a rehearsal");
+            }
+        };
     }
 
     private boolean run(Dataflow next, List<RowChange> changes, long fillRows) {

@@ -3,6 +3,7 @@ package dev.shunt.engine.guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.batch.Sizes;
 import dev.shunt.change.PlanOptions;
@@ -24,6 +25,7 @@ import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.Type;
 import dev.shunt.work.WorkContext;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -414,15 +416,20 @@ class NodeLimitTest {
                                 text -> assertThat(text).hasSizeLessThan(500).endsWith("😀...")));
     }
 
-    @Test
-    void aRehearsalEndsByItselfLongBeforeItHasTakenTheHeap() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ORDER BY id", "PARTITION BY n ORDER BY id"})
+    void aRehearsalEndsByItselfLongBeforeItHasTakenTheHeap(String window) {
         apply("SELECT 1");
-        var sources = sources(
-                "SELECT id, count(*) OVER (ORDER BY id) FROM (SELECT id FROM t, generate_series(1, 9000000)) units");
+        var sources =
+                sources("SELECT id, count(*) OVER (%s) FROM (SELECT id, n FROM t, generate_series(1, 9000000)) units"
+                        .formatted(window));
         Plan plan = plan(sources);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getTotalThreadAllocatedBytes();
 
         assertThat(new Rehearser(live, plan, new Planner().read(sources)).rehearse(Duration.ofHours(1)))
                 .isInstanceOf(RehearsalOutcome.Passed.class);
+        assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(200 << 20);
     }
 
     @Test
