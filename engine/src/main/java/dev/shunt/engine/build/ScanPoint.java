@@ -5,7 +5,6 @@ package dev.shunt.engine.build;
  *
  * @param position the key at which it goes on, or null if it has ended
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record ScanPoint(byte[] position, long rowsRead) {
     public static final ScanPoint START = new ScanPoint(new byte[0], 0);
 }

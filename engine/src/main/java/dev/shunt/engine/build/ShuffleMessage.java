@@ -20,7 +20,6 @@ record ShuffleMessage(Kind kind, long epoch, long range, BackfillId backfill, in
         ACKNOWLEDGEMENT
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
     record Rows(int part, int shard, byte[] packed) {}
 
     int bytes() {
