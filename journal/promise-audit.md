@@ -1011,3 +1011,10 @@ The status does not say whether a range had been recorded in them, and the judge
 
 **For comparison, both were run once on `3e0d3305`**, with the same seed and five cores each, at a load of only 36. Both held, so this does not show either breach there.
 But with the same cap, two writers of a healthy node waited 9.2 and 9.3 s, until about 8 s after the shards had moved.
+
+## 2027-01-08: the whole list at e77b0a81
+Seed 52963, eight scenarios at a time on 32 cores, at a load of up to 137. **36 of 37 held.** No answer was wrong and no write was lost. The worst lag was 7.5 s, and the longest wait to write 8.1 s.
+
+**(bn) `pauses` broke P6, in 1 of 24 checks.** We take it for an error of the judge, as in (bc), but it stands as broken. A running sum's backfill first showed as finished at 193.0 s, and the coordinator
+froze at 193.1 s. The judge counted its 2 s through the failover. The last checkpoint had 457,834 of 471,833 rows read, and the work resumed from there. Of the 70,734 rows that it calls redone, 2,988 were
+redone after this failover, and the others before the backfill had finished.
