@@ -134,6 +134,8 @@ def damage(stage):
     chance = random.Random(stage.seed)
 
     def flip(node, pattern, end=len):
+        if not fleet.files(node, pattern):
+            stage.miss(f"node {node} has no file like {pattern}")
         for path in fleet.files(node, pattern):
             with open(path, "r+b") as file:
                 data = file.read()

@@ -1,0 +1,110 @@
+"""Judges P6 for one view of one migration. `seen` is a list of times, each with what the status then said of the migration."""
+from . import graph
+from .analysts import work_of
+
+SETTLED_SECONDS = 2  # A step counts as finished once the status has shown it so for this long.
+RANGE_SECONDS = 15  # The longest that one step of a scan may take.
+
+
+def verdicts(view, seen):
+    """Whether P6 held, when, and why not, for each loss of the view's work after its backfill was shown finished."""
+    has_two = graph.kind_of(view) == "running"  # The others have one backfill, so nothing of theirs is left to lose.
+    limits, may_redo, lost_before = redo_limits(view, seen) if has_two else {}, 0, {}
+    since = finished = None
+    for place, ((before, earlier), (at, migration)) in enumerate(zip([(0, None)] + seen, seen)):
+        may_redo = limits.get(place - 1, may_redo)
+        if since is None:
+            if is_read_on(migration, view):
+                since, finished, lost_before = at, migration, earlier_loss(view, seen[:place + 1]) if has_two else {}
+            continue
+        limit = max(may_redo, lost_before.get(migration.get("generation"), 0), work_of(earlier, view, "rows_redone"))
+        emptied = work_of(migration, view, "rows_written") == 0
+        again = emptied or work_of(migration, view, "rows_redone") > limit
+        saved = is_saved(view, finished, earlier) or (emptied and work_of(earlier, view, "rows_written", saved_only=True) > 0)
+        if saved or before - since >= SETTLED_SECONDS:
+            if again:
+                yield False, before, (f"had shown the backfill of {view} finished for {before - since:.1f} s"
+                                      f" ({'in a' if saved else 'in no'} checkpoint), and did it again")
+                since = None
+        elif again or not is_read_on(migration, view):
+            yield unsettled_end(view, seen[:place], seen[place:])
+            since = None
+
+
+def unsettled_end(view, before, after):
+    """A failover took back the end of a backfill before that counted as finished. The ranges before the last still count."""
+    limit = redone_after_a_failover(view, before)
+    for place, ((_, earlier), (_, migration)) in enumerate(zip(after, after[1:]), 1):
+        if is_read_on(earlier, view):
+            after = after[:place]
+            break
+        if migration.get("generation") not in (None, earlier.get("generation")):
+            limit = max(limit, redone_after_a_failover(view, before + after[:place]))
+    redone = work_of(after[-1][1], view, "rows_redone")
+    return redone <= limit, before[-1][0], f"lost the end of the backfill of {view}, and redid {redone - limit} rows more than its last range"
+
+
+def is_saved(view, finished, migration):
+    """Whether a checkpoint has the backfill that was shown `finished`. One from before its end has a few rows too, of live writes."""
+    return work_of(migration, view + "_sum", "rows_read", saved_only=True) > 0 or (
+        work_of(migration, view, "rows_read", saved_only=True) >= work_of(finished, view, "rows_read")
+        and 2 * work_of(migration, view, "rows_written", saved_only=True) > work_of(finished, view, "rows_written"))
+
+
+def is_read_on(migration, view):
+    return work_of(migration, view, "rows_written") > 0 and work_of(migration, view + "_sum", "rows_read") > 0
+
+
+def redo_limits(view, seen):
+    """How high `rows_redone` may rise after each sample in which a second backfill of the view was seen to scan.
+
+    Two backfills share a pass at first, but resume with one each, so one can outlast the other. The status adds them up. That one
+    may lose what no checkpoint had held for SETTLED_SECONDS, and nothing once it has read its last row."""
+    def new_rows(migration):
+        return work_of(migration, view, "rows_read") - work_of(migration, view, "rows_redone")
+    limits = {}
+    for place, ((_, earlier), (at, migration)) in enumerate(zip(seen, seen[1:]), 1):
+        if is_read_on(earlier, view) and is_read_on(migration, view) and new_rows(migration) > new_rows(earlier):
+            limits[place] = redone_after_a_loss(view, seen[:place + 1], SETTLED_SECONDS)
+    return limits | {max(limits, default=0): 0}
+
+
+def earlier_loss(view, seen):
+    """How high `rows_redone` may rise in the last sample's generation, if the view has been reading its predecessor's lost rows.
+
+    Rows count as redone when they are read, which a second backfill may still be doing when the first has finished."""
+    generation = seen[-1][1].get("generation")
+    before = [(at, migration) for at, migration in seen if migration.get("generation") != generation]
+    if not before or work_of(seen[-1][1], view, "rows_redone") <= work_of(before[-1][1], view, "rows_redone"):
+        return {}
+    return {generation: redone_after_a_failover(view, before)}
+
+
+def redone_after_a_failover(view, seen):
+    """What `rows_redone` comes to once the view has read its last range again. That was lost with the last generation that read any row."""
+    reading = seen[0][1]
+    for (_, earlier), (_, migration) in zip(seen, seen[1:]):
+        if work_of(migration, view, "rows_read") > work_of(earlier, view, "rows_read"):
+            reading = migration
+    end = max(place for place, (_, migration) in enumerate(seen, 1) if migration.get("generation") == reading.get("generation"))
+    return redone_after_a_loss(view, seen[:end], min(RANGE_SECONDS, SETTLED_SECONDS + longest_unsaved(view, seen[:end])))
+
+
+def longest_unsaved(view, seen):
+    """The longest that the view's saved rows stood still, late in the last sample's generation.
+
+    A checkpoint is cut after each range, and a range outlasts a second only beside epochs that hold up checkpoints too."""
+    end, last = seen[-1]
+    saved_at = {}
+    for at, migration in seen:
+        if migration.get("generation") == last.get("generation") and at >= end - RANGE_SECONDS:
+            saved_at.setdefault(work_of(migration, view, "rows_read", saved_only=True), at)
+    times = [*saved_at.values(), end]
+    return max(later - earlier for earlier, later in zip(times, times[1:]))
+
+
+def redone_after_a_loss(view, seen, seconds):
+    """What `rows_redone` comes to if the view loses, at the last sample, all that no checkpoint had held for so many seconds."""
+    at, last = seen[-1]
+    kept = max((work_of(migration, view, "rows_read", saved_only=True) for then, migration in seen if then <= at - seconds), default=0)
+    return work_of(last, view, "rows_redone") + work_of(last, view, "rows_read") - kept
