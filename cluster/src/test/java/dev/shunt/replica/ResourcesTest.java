@@ -61,7 +61,7 @@ class ResourcesTest {
             assertThat(rig.node(A).pressure().unsaved()).isZero();
         }
         Random random = new Random(1);
-        for (int read = 0; read < 5_000; read++) {
+        for (int read = 0; read < 50_000; read++) {
             int row = random.nextInt(rows);
             assertThat(Rig.lookUp(rig.state, IntStream.of(row))).containsExactly(Rig.row(row, row));
         }

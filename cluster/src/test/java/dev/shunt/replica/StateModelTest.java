@@ -73,7 +73,7 @@ class StateModelTest {
         random = new Random(seed);
         work = WorkContext.ofNode(Long.MAX_VALUE, RandomSizes.of(seed));
         open();
-        for (int round = 0; round < 400; round++) {
+        for (int round = 0; round < 500; round++) {
             reshape();
             for (int step = random.nextInt(4); step > 0; step--) {
                 work();

@@ -39,6 +39,7 @@ class BufferedWritesTest implements Observer {
     private World world;
 
     private boolean isScanningOrders;
+    private boolean hasSavedARange;
     private Predicate<StoreId> overwhelmed = _ -> false;
     private int lastCustomer = 1_000;
 
@@ -49,7 +50,7 @@ class BufferedWritesTest implements Observer {
         rehearsal.enlargeSamples(_ -> true, 1e6);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        for (int write = 0; write < 5; write++) {
+        while (count(Step.Requeue.class) < 5) {
             writeDuringTheBackfill(this::isBuilt);
             awaitTheEndOfTheTry();
             assertThat(steps).noneMatch(Step.RollBack.class::isInstance);
@@ -70,6 +71,27 @@ class BufferedWritesTest implements Observer {
         }
 
         assertThat(steps).filteredOn(Step.Requeue.class::isInstance).hasSize(2);
+        assertIsDone(begun);
+    }
+
+    /** The successor resumes a backfill whose start it has not seen. */
+    @Test
+    void soItDoesUnderANewCoordinator() {
+        start(Definition.PLAIN);
+        MigrationReport begun = begin(Change.GREEN.target());
+        awaitAScanOfOrders();
+        world.runUntil("a saved range", Calm.PATIENCE, () -> hasSavedARange);
+        long checkpoints = count(Step.RecordCheckpoint.class);
+        world.runUntil("its checkpoint", Calm.PATIENCE, () -> count(Step.RecordCheckpoint.class) > checkpoints);
+        write();
+
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+        awaitTheEndOfTheTry();
+        while (count(Step.Requeue.class) == 0) {
+            writeDuringTheBackfill(this::isBuilt);
+            awaitTheEndOfTheTry();
+        }
+
         assertIsDone(begun);
     }
 
@@ -98,7 +120,7 @@ class BufferedWritesTest implements Observer {
     void aPatchThatCannotBePlannedInBulkOutlastsThem() {
         MigrationReport begun = beginAPatchBesideARebuild();
 
-        for (int write = 0; write < 5; write++) {
+        while (count(Step.Requeue.class) < 5) {
             writeDuringTheBackfill(store -> isBuilt(store) && isPatched(store));
             awaitTheEndOfTheTry();
         }
@@ -113,7 +135,7 @@ class BufferedWritesTest implements Observer {
         MigrationReport begun = begin(Change.FORK.target());
 
         // Those stores take changes only once their own backfills have started.
-        while (steps.stream().filter(Step.Requeue.class::isInstance).count() < 4) {
+        while (count(Step.Requeue.class) < 4) {
             assertThat(journal().history().find(begun.id())).isEmpty();
             overwhelmed = store -> isBuilt(store) && !isPatched(store);
             write();
@@ -135,6 +157,7 @@ class BufferedWritesTest implements Observer {
 
     @Override
     public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+        hasSavedARange |= MigrationStep.SAVE_RANGE.matches(request, journal(), false);
         if (request instanceof ToWorker.RunEpoch) {
             var _ = reply.thenAccept(report -> isScanningOrders = ((ToWorker.EpochReport) report)
                     .builds().scans().keySet().stream()
@@ -243,6 +266,10 @@ class BufferedWritesTest implements Observer {
     private boolean isPatched(StoreId store) {
         return journal().dataflow().storesById().get(store) instanceof Store.Derived derived
                 && derived.inputs().stream().anyMatch(input -> input.fill().isPresent());
+    }
+
+    private long count(Class<? extends Step> kind) {
+        return steps.stream().filter(kind::isInstance).count();
     }
 
     private Journal journal() {

@@ -25,7 +25,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -232,8 +231,7 @@ class OutpacedTest implements Observer {
     /** As a source does, it sends nothing more while one transaction waits. */
     @Test
     void norDoesOneWriterOfBothKinds() {
-        var writes = new AtomicInteger();
-        repeat(() -> writes.incrementAndGet() % 20 == 0 ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
+        repeat(() -> world.chance(0.05) ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
         begin(false);
         world.runFor(ofSeconds(40));
         over = true;

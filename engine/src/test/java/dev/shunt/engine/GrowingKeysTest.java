@@ -14,14 +14,18 @@ import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.stored;
 import static dev.shunt.engine.Flows.sums;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.trace.Space;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,6 +35,28 @@ class GrowingKeysTest {
 
     private final EngineRig rig = EngineRig.inMemory(1, 1, 1);
     private final Random random = new Random(1);
+
+    @Test
+    void theRowsOfALargeKeyLeaveNothingBehind() {
+        Dataflow dataflow = dataflow(FACTS, BY_GROUP);
+        var state = (MemoryState) rig.states().getFirst();
+        rig.fill(dataflow, 1);
+        rig.write(dataflow, each(0, 10, id -> row(FACTS, id, 7, id)));
+        rig.write(dataflow, each(10, 4000, id -> row(FACTS, id, 7, id)));
+        state.checkpoint();
+
+        rig.write(dataflow, each(1, 4000, id -> EngineRig.delete(FACTS, id)));
+        assertMatchesOracle(rig, dataflow);
+        rig.write(dataflow, List.of(EngineRig.delete(FACTS, 0L)));
+        for (int round = 0; round < 3; round++) {
+            state.checkpoint();
+            state.seal().close();
+        }
+
+        assertThat(state.traces(Space.of(BY_GROUP.id())).values())
+                .isNotEmpty()
+                .allMatch(trace -> trace.storedRows() == 0);
+    }
 
     @ParameterizedTest
     @EnumSource(JoinKind.class)

@@ -139,9 +139,12 @@ class TraceTest {
     }
 
     @Test
-    void aScanFailsRatherThanPassItsMemory() {
+    void aLookupOrAScanFailsRatherThanPassItsMemory() {
         Trace trace = hugeRows();
 
+        assertThatThrownBy(() -> trace.lookup(ids(0, 6), Batches.allColumns(), work.child("a read", 1 << 20))
+                        .toList())
+                .isInstanceOf(WorkFailure.OutOfMemory.class);
         assertThatThrownBy(trace.read(ALL, Batches.allColumns(), work.child("a read", 1 << 20))::toList)
                 .isInstanceOf(WorkFailure.OutOfMemory.class);
     }

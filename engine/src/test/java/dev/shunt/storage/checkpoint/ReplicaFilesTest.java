@@ -59,6 +59,9 @@ class ReplicaFilesTest {
         /** The last that each replica has confirmed. */
         private final Map<ReplicaFiles, CheckpointId> staged = new HashMap<>();
 
+        /** The last that both have confirmed. A later one may never be recorded. */
+        private CheckpointId recorded = CheckpointId.ORIGIN;
+
         Shard(long seed, Folder ofLeader, Folder ofFollower) {
             random = new Random(new Random(seed).nextLong());
             work = WorkContext.ofNode(64 << 20, RandomSizes.tiny(seed));
@@ -103,6 +106,7 @@ class ReplicaFilesTest {
             written.newFiles().forEach(file -> copy(file, leader, follower));
             assertThat(follower.stage(written.manifest())).isTrue();
             staged.put(follower, id);
+            recorded = id;
             assertThat(leader.install(id) && follower.install(id)).isTrue();
         }
 
@@ -157,6 +161,8 @@ class ReplicaFilesTest {
             CheckpointId found = back.installed().orElseThrow().id();
             back.namedFiles().forEach(back::verify);
             assertThat(back.holds(found)).isTrue();
+            shard.assertHolds(back);
+            assertThat(back.install(shard.recorded)).isTrue();
             shard.assertHolds(back);
             CheckpointId confirmed = shard.staged.getOrDefault(harmed, CheckpointId.ORIGIN);
             assertThat(back.install(confirmed)).isTrue();

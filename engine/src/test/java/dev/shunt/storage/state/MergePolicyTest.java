@@ -30,7 +30,7 @@ class MergePolicyTest {
             trace = settled(trace.insert(numbered(4 * epoch, 4 * epoch + 4, 1), work));
             assertThat(trace.runs()).hasSizeLessThanOrEqualTo(3 * 5);
         }
-        assertThat(work.rowsWritten()).isLessThanOrEqualTo(6 * 4000);
+        assertThat(work.rowsWritten() / 4000.0).isLessThan(5.1);
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** A kernel declines a batch with one awkward value in it, so most batches here have few distinct rows. */
 class VectorEvaluatorTest {
-    private static final List<Object[]> ROWS = SampleTable.rows(200);
+    static final List<Object[]> ROWS = SampleTable.rows(200);
 
     private final Random random = new Random(1);
 
@@ -194,7 +194,7 @@ class VectorEvaluatorTest {
         }
     }
 
-    private static Vector read(int column, int[] rows, int count) {
+    static Vector read(int column, int[] rows, int count) {
         var values = new VectorBuilder(count);
         IntStream.range(0, count).forEach(row -> values.add(ROWS.get(rows[row])[column]));
         return values.build();

@@ -1,0 +1,59 @@
+package dev.shunt.expression.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.RandomExpressions;
+import dev.shunt.expression.SampleTable;
+import dev.shunt.value.Type;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class VectorCompilerTest {
+    private static final int ROWS = 50;
+
+    private final VectorCompiler compiler = new VectorCompiler();
+    private final Batch batch =
+            new Batch(VectorEvaluatorTest::read, IntStream.range(0, ROWS).toArray(), ROWS);
+
+    @Test
+    void aRepeatedCallIsEvaluatedOnce() {
+        var results = new ArrayList<Vector>();
+        var counting = new VectorCompiler(call -> {
+            results.add(call.get());
+            return results.getLast();
+        });
+
+        counting.compile(SampleTable.parse("strpos(t, v)")).evaluate(batch);
+        counting.compile(SampleTable.parse("coalesce(strpos(t, v), 0)")).evaluate(batch);
+
+        assertThat(results).hasSize(1);
+    }
+
+    @Test
+    void sharingChangesNoResultAndHidesNoFailure() {
+        var expressions = new ArrayList<Expression>();
+        for (String sql : new RandomExpressions().take(500, "any", 3)) {
+            Expression expression = SampleTable.parse(sql);
+            expressions.add(expression);
+            expressions.add(new Expression.Call(Function.FAILURE_OF, List.of(expression), Type.TEXT));
+            expressions.add(new Expression.Call(Function.IS_NULL, List.of(expression), Type.BOOLEAN));
+        }
+        List<VectorEvaluator> sharing =
+                expressions.stream().map(compiler::compile).toList();
+
+        for (int index = 0; index < expressions.size(); index++) {
+            Vector results = sharing.get(index).evaluate(batch);
+            Evaluator alone = Evaluator.lenient(expressions.get(index));
+            for (int row = 0; row < ROWS; row++) {
+                assertThat(results.get(row)).isEqualTo(alone.evaluate(VectorEvaluatorTest.ROWS.get(row)));
+            }
+        }
+    }
+}
