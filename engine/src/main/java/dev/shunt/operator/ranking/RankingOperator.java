@@ -5,7 +5,6 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.RowOrder;
-import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.operator.BatchInput;
@@ -27,9 +26,6 @@ import java.util.Objects;
  */
 public final class RankingOperator implements StoreOperator {
     private static final String PAGES = "pages";
-
-    /** One write can move millions of ranks. All are listed, and may spill, before the first reader counts any. */
-    private static final int STEPS_PER_CHANGE = 4;
 
     private final Store.Ranking store;
     private final Calculation calculation;
@@ -69,25 +65,7 @@ public final class RankingOperator implements StoreOperator {
     @Override
     public Update apply(
             Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
-        Update update = update(RankingPass.Goal.CHANGES, before, rowsOf(additions), columns, work);
-        return new Update() {
-            private long changes;
-
-            @Override
-            public WeightedBatch next() {
-                WeightedBatch rows = update.next();
-                if (rows != null) {
-                    changes += rows.size();
-                    work.foreseeSteps(STEPS_PER_CHANGE * changes);
-                }
-                return rows;
-            }
-
-            @Override
-            public Map<String, Trace> after() {
-                return update.after();
-            }
-        };
+        return update(RankingPass.Goal.CHANGES, before, rowsOf(additions), columns, work);
     }
 
     @Override

@@ -337,18 +337,6 @@ class NodeLimitTest {
         assertThat(read()).containsExactly("[800060001]");
     }
 
-    /** Its changes would spill, so no limit on memory stops it. */
-    @Test
-    void aWriteThatMovesTooManyRanksIsStopped() {
-        apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
-        write(40_000, id -> row(id, 2 * id, ""));
-        engine.limitWork(WorkLimit.of(1, 15_000));
-        write(1, _ -> row(-1, 60_001, ""));
-        assertThat(read()).containsExactly("[800060001]");
-
-        assertStopped(() -> write(1, _ -> row(-2, -1, "")));
-    }
-
     @Test
     void itIsStoppedWhileTooManyMoveAndBeforeItsReadersRun() {
         apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
