@@ -13,8 +13,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.PlannerRig.Write;
+import dev.shunt.planner.wiring.Copy;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.testing.Postgres;
 import dev.shunt.workload.Loader;
 import dev.shunt.workload.TableData;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -233,8 +236,14 @@ class LarkspurChangesTest {
         return written;
     }
 
+    /** A column that was looked up later has a copy of its own, which holds no more values than a wider one would but for its key. */
     private static int parts(Plan plan) {
+        var copies = new StoredCopies(Lifting.lift(plan.next().dataflow()));
+        var families = new HashSet<Copy.Family>();
         return plan.next().dataflow().stores().stream()
+                .filter(store -> copies.copy(store.id())
+                        .map(copy -> families.add(copy.family()))
+                        .orElse(true))
                 .mapToInt(store -> Part.of(store).size())
                 .sum();
     }

@@ -3,18 +3,24 @@ package dev.shunt.planner;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.Type;
 import dev.shunt.workload.DrawnWrites;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +29,18 @@ import java.util.function.Predicate;
 /**
  * Counts what a workload's layout costs, in memory: the rows that it holds, the work of a live write, and the work of
  * each change. It prints no times, so a busy machine does not matter. The arguments are the workload's folder and its
- * rows.
+ * rows. {@code -DonlyIndexes=true} counts the layout without lookups.
  */
 final class LayoutBenchmark {
-    private static final int SHARDS = 4;
+    private static final int SHARDS = Integer.getInteger("shards", 4);
     private static final int EPOCHS = 20;
     /** As at 20M rows and 60,000 changes a second, few writes of an epoch meet in one row. */
     private static final int WRITES_EACH_EPOCH = 100;
 
     private static final long WHOLE_FILL = 1_000_000_000;
 
-    private final Planner planner = new Planner();
+    private final Planner planner =
+            new Planner().taking(Boolean.getBoolean("onlyIndexes") ? Precautions.ONLY_INDEXES : Precautions.NONE);
     private final EngineRig rig;
     private Plan plan;
 
@@ -82,6 +89,9 @@ final class LayoutBenchmark {
                         .mapToLong(Long::longValue)
                         .sum());
         rig.write(plan.next().dataflow(), List.of());
+        printSpread(worked.stream()
+                .filter(store -> store.forkOf().isEmpty() && !before.containsKey(store.id()))
+                .toList());
     }
 
     private static long written(EpochOutcome outcome, List<Store.Derived> stores, Predicate<Store.Derived> counted) {
@@ -114,6 +124,35 @@ final class LayoutBenchmark {
         System.out.printf(
                 "held: %d stores, %d deep, %,d rows; in indexes %,d rows and %,d values%n",
                 stores.size(), depth(stores), rows, indexRows, indexValues);
+        printSpread(stores);
+    }
+
+    /** Of those that serve joins: indexes, copies, demand and referrers. Bytes are those of the values as keys. */
+    private void printSpread(List<Store.Derived> stores) {
+        Dataflow dataflow = plan.next().dataflow();
+        var copies = new StoredCopies(Lifting.lift(dataflow));
+        var values = new long[SHARDS];
+        long bytes = 0;
+        for (Store.Derived store : stores) {
+            if (copies.has(store.id())
+                    || (store instanceof Store.Index && copies.stored().has(store.id()))) {
+                List<Type> types = store.inputs().getFirst().flow().columns().stream()
+                        .map(Expression::type)
+                        .toList();
+                for (Object[] row : rig.read(new Flow(
+                        new Source.Stored(store.id()), Expression.TRUE, Expressions.identity(types), Expression.ONE))) {
+                    byte[] key = KeyCodec.encode(Arrays.copyOf(row, store.partitionWidth()));
+                    values[Partitioner.shardOf(key, key.length, SHARDS)] += row.length;
+                    bytes += KeyCodec.encode(row).length;
+                }
+            }
+        }
+        Arrays.sort(values);
+        if (bytes > 0) {
+            System.out.printf(
+                    "  for joins: %,d values, %,d bytes; the fullest shard has %.2f times the median%n",
+                    Arrays.stream(values).sum(), bytes, (double) values[SHARDS - 1] / values[SHARDS / 2]);
+        }
     }
 
     private long count(Source source) {

@@ -79,10 +79,7 @@ public record SetAsides(List<SetAside> all) {
                 group.stores().stream()
                         .filter(live::containsKey)
                         .forEach(id -> stores.put(id, live.get(id).shapeFor(id)));
-                freeze.images()
-                        .forEach((origin, image) -> stores.put(
-                                image,
-                                Stores.like((Store.Derived) live.get(origin), image, List.of(), Optional.of(origin))));
+                freeze.images().forEach((origin, image) -> stores.put(image, Stores.imageOf(live.get(origin), image)));
             });
         }
         return new Dataflow(List.copyOf(stores.values()));
@@ -267,16 +264,13 @@ public record SetAsides(List<SetAside> all) {
         return new Freeze(freeze.point(), views, images, freeze.dueAtMillis());
     }
 
-    /** A view that is computed on read from a table cannot stand still, as a table cannot be forked. */
     private Freeze freeze(SetAside added, ClusterState state) {
         GraphVersion live = state.journal().live();
-        Map<StoreId, Store> stores = live.dataflow().storesById();
         var views = new ArrayList<String>();
         var images = new LinkedHashMap<StoreId, StoreId>();
         for (String name : Downstream.views(added.stores(), live.catalog())) {
             Catalog.Readable view = live.catalog().relations().get(name);
-            if (all.stream().noneMatch(earlier -> earlier.affects(view))
-                    && view.stores().map(stores::get).allMatch(Store.Derived.class::isInstance)) {
+            if (all.stream().noneMatch(earlier -> earlier.affects(view))) {
                 views.add(name);
                 Stream<StoreId> clock = live.catalog()
                         .clockStoresOf(view)

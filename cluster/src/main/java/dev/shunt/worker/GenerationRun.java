@@ -265,7 +265,7 @@ final class GenerationRun {
     private static Map<StoreId, StoreId> twinsOfTables(Dataflow dataflow) {
         var twins = new HashMap<StoreId, StoreId>();
         dataflow.stores().stream()
-                .filter(Store.Table.class::isInstance)
+                .filter(store -> store instanceof Store.Table && StoreId.isTwin(store.id()))
                 .forEach(table -> table.forkOf().ifPresent(origin -> twins.put(origin, table.id())));
         return twins;
     }

@@ -19,6 +19,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Supervision;
 import dev.shunt.work.WorkContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -61,7 +62,16 @@ public final class FlowReader {
 
     /** The rows of a table or of groups come in the order of their keys. */
     public RowCursor read(PositionRange range) {
-        return new Rows(range);
+        return new Rows(List.of(range));
+    }
+
+    /** For distinct prefixes of one length. */
+    public RowCursor withinAny(List<List<Object>> keyPrefixes) {
+        return new Rows(keyPrefixes.stream()
+                .map(KeyCodec::encode)
+                .sorted(Arrays::compareUnsigned)
+                .map(PositionRange::within)
+                .toList());
     }
 
     /** Short ranges of a table or groups that together are this one, the last first. */
@@ -79,8 +89,8 @@ public final class FlowReader {
         private Object[] row;
         private long copiesLeft;
 
-        Rows(PositionRange range) {
-            batches = Sequence.of(List.of(range), only -> source.read(List.of(only), inputs, work));
+        Rows(List<PositionRange> ranges) {
+            batches = Sequence.of(List.of(ranges), all -> source.read(all, inputs, work));
         }
 
         @Override

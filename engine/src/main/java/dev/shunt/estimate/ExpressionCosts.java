@@ -8,6 +8,7 @@ import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.ExpressionTimer.Formulas;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Home;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -75,7 +76,11 @@ final class ExpressionCosts {
                 .filter(input -> Scan.of(input).equals(scan))
                 .toList();
         List<Formulas> formulas = inputs.stream()
-                .map(input -> formulas(input.flow().filter(), input.flow().columns()))
+                .map(input -> formulas(
+                        input.flow().filter(),
+                        input.flow().columns().stream()
+                                .filter(column -> Home.keyOf(column).isEmpty())
+                                .toList()))
                 .toList();
         double[] nanos = timer.nanosPerRow(rows, formulas, passes * rows.size());
         for (int index = 0; index < nanos.length; index++) {

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.FlowReader;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.query.scan.Referrals;
 import dev.shunt.query.scan.ScanOrder;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
@@ -16,6 +17,7 @@ import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** The shards' side of a read: one shard's rows of a flow, and the work on them that the gateway has asked for. */
 public final class ShardQuery {
@@ -31,13 +33,14 @@ public final class ShardQuery {
         MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
-        var reader = new FlowReader(state, shard, stores, flow, bytes -> {
+        LongConsumer meter = bytes -> {
             if (bytes > 0) {
                 memory.take(bytes, "a scan");
             } else {
                 memory.giveBack(-bytes);
             }
-        });
+        };
+        var reader = new FlowReader(state, shard, stores, flow, meter);
         RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
                     PositionRange range = keys.range(keyPrefix);
@@ -48,6 +51,13 @@ public final class ShardQuery {
                                     part -> Cursors.reversed(reader.read(part), memory))
                             : reader.read(range);
                 })
+                .or(() -> Optional.of(flow)
+                        .filter(_ -> keyPrefix.isEmpty())
+                        .flatMap(all -> Referrals.of(all, stores))
+                        .flatMap(referrals -> referrals.onShard(
+                                (listed, prefix) -> new FlowReader(state, shard, stores, listed, meter).within(prefix),
+                                stores))
+                        .map(reader::withinAny))
                 .orElseGet(() -> reader.within(keyPrefix));
         return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), memory))
                 .orElse(rows);

@@ -86,6 +86,11 @@ record Crowd(StoreId table, List<Integer> sizes, Set<StoredColumn> alike) {
         for (Store store : excerpt.after().stores()) {
             if (store instanceof Store.Derived derived) {
                 for (var input : derived.inputs()) {
+                    if (input.flow().source() instanceof Source.LookedUp lookedUp) {
+                        lookedUp.lookups()
+                                .forEach(lookup ->
+                                        lookup.key().forEach(part -> keys.addAll(origins.originsOf(part, lookedUp))));
+                    }
                     if (input.flow().source() instanceof Source.Joined join) {
                         join.stores().forEach(side -> keys.addAll(origins.ofKey(stores.get(side), join.keyWidth())));
                     }

@@ -124,6 +124,10 @@ final class TestedValues {
     private void note(Flow flow) {
         noteFilter(flow.filter(), flow.source());
         flow.columns().forEach(column -> note(column, flow.source()));
+        if (flow.source() instanceof Source.LookedUp lookedUp) {
+            noteFilter(lookedUp.filter(), lookedUp);
+            lookedUp.sides().forEach(side -> noteFilter(side.filter(), new Source.Stored(side.store())));
+        }
         if (flow.source() instanceof Source.Joined join) {
             noteFilter(join.condition(), join);
             noteFilter(join.left().filter(), new Source.Stored(join.left().store()));
@@ -161,7 +165,7 @@ final class TestedValues {
     }
 
     /** The slots of base tables that the expression is computed from. */
-    private Set<StoredColumn> originsOf(Expression expression, Source source) {
+    Set<StoredColumn> originsOf(Expression expression, Source source) {
         var found = new HashSet<StoredColumn>();
         Expressions.columns(expression).stream().forEach(column -> found.addAll(originsOf(source, column)));
         return found;
@@ -171,15 +175,17 @@ final class TestedValues {
         return switch (source) {
             case Source.Unit _, Source.FedValues _ -> Set.of();
             case Source.Stored(StoreId store) -> originsOf(new StoredColumn(store, column));
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
-            case Source.Joined join -> {
-                int leftWidth = join.left().columns().size();
-                Source.Side side = column < leftWidth ? join.left() : join.right();
-                yield originsOf(
-                        side.columns().get(column < leftWidth ? column : column - leftWidth),
-                        new Source.Stored(side.store()));
-            }
+            case Source.LookedUp lookedUp -> originsOf(lookedUp.sides(), column);
+            case Source.Joined join -> originsOf(List.of(join.left(), join.right()), column);
         };
+    }
+
+    private Set<StoredColumn> originsOf(List<Source.Side> sides, int column) {
+        Source.Side first = sides.getFirst();
+        return column < first.columns().size()
+                ? originsOf(first.columns().get(column), new Source.Stored(first.store()))
+                : originsOf(
+                        sides.subList(1, sides.size()), column - first.columns().size());
     }
 
     private Set<StoredColumn> originsOf(StoredColumn column) {

@@ -91,7 +91,7 @@ class ChangedJoinsTest {
             assertThat(plan.transition().stores())
                     .filteredOn(store -> store instanceof Store.Groups groups
                             && groups.forkOf().isPresent())
-                    .hasSize(2)
+                    .hasSize(from.equals(THROUGH_ORDERS) ? 3 : 2)
                     .allSatisfy(fork -> assertThat(
                                     outcome.rowsWrittenByStore().get(fork.id().number()))
                             .isBetween(1L, ORDERS / 40L));

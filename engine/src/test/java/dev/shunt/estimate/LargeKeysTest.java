@@ -87,9 +87,6 @@ class LargeKeysTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K8 (b): a scan cannot tell which groups a join of other stores will make",
-            withExceptions = AssertionError.class)
     void aRareKeyOfManyNewGroupsOfAJoin() {
         loadWithARareKey(0L, 100);
         String groups = "(SELECT DISTINCT s.depot, parcel FROM scans s JOIN audits u ON u.id = s.kg WHERE kg > 0)";

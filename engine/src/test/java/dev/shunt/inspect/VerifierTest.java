@@ -72,7 +72,10 @@ class VerifierTest {
         define(query);
         assertThat(verify(1).verdict()).isEqualTo(Verdict.SAME);
 
-        writeUnseen(List.of(sale(7, 1_000_000, 8), sale(SALES + 1, 2_000_000, 8)));
+        writeUnseen(List.of(
+                sale(7, 1_000_000, 8),
+                sale(SALES + 1, 2_000_000, 8),
+                EngineRig.upsert(live.catalog().tables().get("shops"), 9L, "elsewhere")));
 
         assertThat(verify(1).verdict()).isEqualTo(Verdict.DIFFERENT);
 

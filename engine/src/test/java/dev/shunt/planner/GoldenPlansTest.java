@@ -22,7 +22,7 @@ class GoldenPlansTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("dev.shunt.planner.Scenario#all")
     void planIsAsReviewed(Scenario scenario) throws IOException {
-        var planner = new Planner();
+        Planner planner = scenario.planner();
         Plan plan = planner.plan(GraphVersion.EMPTY, scenario.live(), PlannerRig.USUAL, 1);
         for (Scenario.Edit edit : scenario.edits()) {
             plan = planner.plan(plan.next(), edit.graph(), PlannerRig.USUAL, plan.nextFreeNumber());

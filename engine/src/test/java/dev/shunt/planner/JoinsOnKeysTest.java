@@ -142,6 +142,42 @@ JOIN routes x ON x.id = s.depot JOIN bays d ON d.firm = p.firm AND d.id = x.depo
                         .count();
     }
 
+    @Test
+    void rowsWhoseKeyIsNullAreGatheredOnNoShard() throws SQLException {
+        for (String join : List.of(
+                "parcels p LEFT JOIN routes r ON r.id = p.route",
+                "parcels p JOIN routes r ON r.depot = p.route",
+                "routes r LEFT JOIN parcels p ON r.id = p.route")) {
+            try (Connection postgres = Postgres.shared().freshDatabase();
+                    PlannerRig rig = loaded(postgres, "SELECT p.id, r.depot FROM " + join)) {
+                long before = rig.derivedRows();
+
+                rig.mirror("INSERT INTO parcels SELECT -n, NULL, n, '{a}', 1 FROM generate_series(1, 50) n");
+
+                assertThat(rig.derivedRows()).as(join).isPositive().isEqualTo(before);
+                rig.verify("with NULL keys");
+            }
+        }
+    }
+
+    /** The rows are more than the buckets pass on, and the first 150 all lie in one bucket. */
+    @Test
+    void norAreAllRowsForTheFirstFewOfThem() throws SQLException {
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = loaded(postgres, "SELECT id FROM parcels ORDER BY route, id LIMIT 100")) {
+            rig.mirror(
+                    "INSERT INTO parcels SELECT n, CASE n % 127 WHEN 0 THEN -n ELSE n END FROM generate_series(1000, 20100) n");
+            rig.verify("after the load");
+            rig.mirror("DELETE FROM parcels WHERE id % 254 = 0");
+            rig.verify("after deletes");
+
+            assertThat(rig.live().dataflow().stores())
+                    .filteredOn(Store.Ranking.class::isInstance)
+                    .extracting(Store::partitionWidth)
+                    .containsExactly(1, 0);
+        }
+    }
+
     /** The pairs would be counted in memory, which touches no entry. */
     @Test
     void norForTheValuesThatASubqueryIsAskedFor() {

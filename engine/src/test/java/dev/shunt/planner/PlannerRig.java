@@ -14,8 +14,12 @@ import dev.shunt.codec.Codec;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.expression.Expression;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.rehearsal.RehearsalOutcome;
 import dev.shunt.rehearsal.Rehearser;
@@ -45,7 +49,7 @@ final class PlannerRig implements AutoCloseable {
     /** A statement that changes one table. */
     record Write(String table, String sql) {}
 
-    private final Planner planner = new Planner();
+    private final Planner planner;
     private final GraphReader reader = new GraphReader();
     private final EngineRig engine = EngineRig.inMemory(2, 3, 1);
     private final Connection postgres;
@@ -55,6 +59,11 @@ final class PlannerRig implements AutoCloseable {
 
     /** The database must have the graph's tables. It may be changed. */
     PlannerRig(Connection postgres, List<SourceFile> graph) throws SQLException {
+        this(postgres, graph, new Planner());
+    }
+
+    PlannerRig(Connection postgres, List<SourceFile> graph, Planner planner) throws SQLException {
+        this.planner = planner;
         this.postgres = postgres;
         Plan first = begin(graph, USUAL);
         fill();
@@ -140,6 +149,16 @@ final class PlannerRig implements AutoCloseable {
 
     long rowsTouched() {
         return engine.rowsTouched();
+    }
+
+    /** How many rows all stores but the tables hold. */
+    long derivedRows() {
+        return running.stores().stream()
+                .filter(Store.Derived.class::isInstance)
+                .mapToLong(store -> engine.read(
+                                new Flow(new Source.Stored(store.id()), Expression.TRUE, List.of(), Expression.ONE))
+                        .size())
+                .sum();
     }
 
     private List<Write> wholeTables() {

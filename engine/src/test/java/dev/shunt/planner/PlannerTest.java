@@ -99,9 +99,11 @@ class PlannerTest {
                         .filter(Store.Derived.class::isInstance)
                         .flatMap(store -> ((Store.Derived) store).inputs().stream())
                         .map(input -> input.flow().source())
-                        .filter(Source.Joined.class::isInstance))
-                .hasSize(2)
-                .allMatch(join -> ((Source.Joined) join).keyWidth() == 1);
+                        .filter(source -> source instanceof Source.Joined || source instanceof Source.LookedUp))
+                .isNotEmpty()
+                .allMatch(source -> source instanceof Source.LookedUp rows
+                        && rows.lookups().stream()
+                                .allMatch(lookup -> lookup.key().size() == 1));
     }
 
     @Test

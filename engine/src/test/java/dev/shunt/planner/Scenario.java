@@ -96,6 +96,11 @@ record Scenario(Path file, String title, List<SourceFile> live, List<Edit> edits
         return List.copyOf(files.values());
     }
 
+    /** Most joins by a key are lookups, so it takes this to reach the rules for binary joins with plain SQL. */
+    Planner planner() {
+        return new Planner().taking(title.endsWith(", on indexes") ? Precautions.ONLY_INDEXES : Precautions.NONE);
+    }
+
     @Override
     public String toString() {
         return file.getFileName() + ": " + title;

@@ -35,7 +35,7 @@ class ScenarioTest {
     void everyReadEqualsPostgres(Scenario scenario) throws SQLException, IOException {
         createTables();
         var writes = new RandomWrites(40);
-        try (var rig = new PlannerRig(postgres, scenario.live())) {
+        try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {
             for (Scenario.Edit edit : scenario.edits()) {
                 rig.epoch(writes.next(rig.live().catalog(), 60), 0);
                 rig.verify("before the edit");
@@ -61,7 +61,7 @@ class ScenarioTest {
     void aRetainedVersionIsGoneBackToWithoutWork(Scenario scenario) throws SQLException, IOException {
         createTables();
         var writes = new RandomWrites(40);
-        try (var rig = new PlannerRig(postgres, scenario.live())) {
+        try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {
             rig.epoch(writes.next(rig.live().catalog(), 60), 0);
             Plan there = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.RETAINING);
             rig.fill();
@@ -83,7 +83,7 @@ class ScenarioTest {
     void backfillsThatKeepResumingCountEachWriteOnce(Scenario scenario) throws SQLException, IOException {
         createTables();
         var writes = new RandomWrites(40);
-        try (var rig = new PlannerRig(postgres, scenario.live())) {
+        try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {
             rig.epoch(writes.next(rig.live().catalog(), 60), 0);
             rig.failOverBetweenRanges();
             Plan plan = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.USUAL);

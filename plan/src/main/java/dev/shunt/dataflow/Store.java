@@ -56,7 +56,7 @@ public sealed interface Store {
      * A base table. Its rows are slots: a column keeps its slot for life, and a new column takes a new one.
      *
      * @param missingValues for each slot, what a row written before the slot existed holds there
-     * @param forkOf present only for the twin of a table that a large load writes
+     * @param forkOf present only for the twin of a table that a large load writes, and for the image that a stopped view reads
      */
     record Table(
             StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues, Optional<StoreId> forkOf)

@@ -109,6 +109,9 @@ final class PlanValidator {
                 flow.source().stores().allMatch(earlier::containsKey),
                 reader,
                 "reads a store that does not come before it");
+        if (flow.source() instanceof Source.LookedUp lookedUp) {
+            new LookupCoverage(earlier).faultOf(lookedUp).ifPresent(fault -> require(false, reader, fault));
+        }
         if (flow.source() instanceof Source.Joined join) {
             int partitionWidth = earlier.get(join.left().store()).partitionWidth();
             require(

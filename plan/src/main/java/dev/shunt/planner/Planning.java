@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
@@ -11,6 +12,7 @@ import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.layout.Blueprint;
+import dev.shunt.planner.layout.LookupPolicy;
 import dev.shunt.planner.layout.ViewChange;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
@@ -121,7 +123,14 @@ final class Planning {
 
     private Designed design(LiveState state, Reach reach, Set<String> reached) {
         PlanningLimit.release();
-        var blueprint = new Blueprint(state, changes());
+        var blueprint = new Blueprint(
+                state,
+                changes(),
+                new LookupPolicy(
+                        views.stream().map(view -> view.block().rows()).toList(),
+                        Optional.ofNullable(base.tables().get(ClockTables.TICKS))
+                                .map(ticks -> ticks.store().id()),
+                        !precautions.onlyIndexes()));
         while (true) {
             Map<String, Reading> readings = design(blueprint, state, reach, reached);
             Optional<Blueprint> next = blueprint.nextAttempt();
@@ -149,12 +158,12 @@ final class Planning {
                 reading.fields,
                 placer.bind(reading.edges),
                 reading.checks.stream().map(placer::bind).distinct().toList()));
+        var readers = new LinkedHashMap<String, List<Edge>>();
+        readings.forEach((name, reading) -> readers.put(name, reading.edges));
         return new Placed(
                 readings,
                 placer.transition(
-                        readings.values().stream()
-                                .flatMap(reading -> reading.edges.stream())
-                                .toList(),
+                        readers,
                         readings.values().stream()
                                 .flatMap(reading -> reading.checks.stream())
                                 .distinct()
@@ -179,8 +188,11 @@ final class Planning {
         return nextNumber++;
     }
 
+    /** Groups that only a layout asked for are no reason to write a view over them. */
     static Set<Identity> storedIn(GraphVersion live) {
+        Map<StoreId, Store> stores = live.dataflow().storesById();
         return live.labels().stream()
+                .filter(label -> label.grouped().isPresent() || !(stores.get(label.store()) instanceof Store.Groups))
                 .flatMap(label -> Stream.of(label.id(), label.id().outlineAlone()))
                 .collect(Collectors.toCollection(HashSet::new));
     }
@@ -270,12 +282,8 @@ final class Planning {
 
     private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
         var relations = new LinkedHashMap<String, Catalog.Readable>();
-        readings.forEach((name, reading) -> relations.put(
-                name,
-                new Catalog.Readable(
-                        reading.fields,
-                        reading.edges.stream().map(transition::flow).toList(),
-                        reading.checks)));
+        readings.forEach((name, reading) ->
+                relations.put(name, new Catalog.Readable(reading.fields, transition.flows(name), reading.checks)));
         var digests = new LinkedHashMap<String, ViewDigest>();
         views.forEach(view -> digests.put(
                 view.name(),

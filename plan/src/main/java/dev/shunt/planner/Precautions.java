@@ -9,9 +9,18 @@ import java.util.Set;
  * @param rebuilt the views that keep none of their state, as if by a full refresh. The same goes for those below them
  * @param asWritten the views whose inputs, groups and rankings are stored as they stand, so that no rewrite reaches
  *     across them
+ * @param onlyIndexes whether every join moves both its sides into indexes by its key, as many-to-many joins do. A scan of
+ *     the joined rows is then quicker. It is off, as it copies the facts for each join and sends a hot key's to one shard. Turn it on
+ *     to time the two layouts, or to test the rules for binary joins on plain SQL. See journal/lookups.md
  */
-public record Precautions(Set<Shortcut> avoided, Set<String> rebuilt, Set<String> asWritten) {
+public record Precautions(Set<Shortcut> avoided, Set<String> rebuilt, Set<String> asWritten, boolean onlyIndexes) {
     public static final Precautions NONE = avoiding();
+
+    public static final Precautions ONLY_INDEXES = new Precautions(Set.of(), Set.of(), Set.of(), true);
+
+    public Precautions(Set<Shortcut> avoided, Set<String> rebuilt, Set<String> asWritten) {
+        this(avoided, rebuilt, asWritten, false);
+    }
 
     public static Precautions avoiding(Shortcut... shortcuts) {
         return new Precautions(Set.of(shortcuts), Set.of(), Set.of());

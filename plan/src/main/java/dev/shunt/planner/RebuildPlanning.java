@@ -94,11 +94,8 @@ final class RebuildPlanning {
                 .toList();
     }
 
-    /** A view that is computed on read from a base table would need a fork of that, and tables cannot be forked. */
     private boolean canFreeze(String view) {
-        Set<String> stopping = withDescendants(List.of(view));
-        return stopping.stream().allMatch(mayGoStale)
-                && readBy(stopping).stream().map(liveStores::get).allMatch(Store.Derived.class::isInstance);
+        return withDescendants(List.of(view)).stream().allMatch(mayGoStale);
     }
 
     private boolean savesAnyOf(Set<StoreId> stopped, String view) {
@@ -157,7 +154,7 @@ final class RebuildPlanning {
             } else if (read.contains(store.id())) {
                 var image = new StoreId(nextNumber++);
                 images.put(store.id(), image);
-                still.add(Stores.like((Store.Derived) store, image, List.of(), Optional.of(store.id())));
+                still.add(Stores.imageOf(store, image));
             }
         }
         var transition = new ArrayList<>(green.transition().stores());

@@ -2,7 +2,6 @@ package dev.shunt.planner;
 
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
@@ -10,7 +9,6 @@ import dev.shunt.planner.explain.Classifier;
 import dev.shunt.planner.reuse.BuildStep;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.wiring.Edge;
-import dev.shunt.planner.wiring.Lifting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +46,7 @@ final class StepsByView {
         var changes = new ArrayList<TableChange>();
         for (String name : next.views().keySet()) {
             List<BuildStep> own = worthTelling(steps.getOrDefault(name, List.of()));
+            boolean wasThere = live.catalog().relations().containsKey(name);
             var change = new Classifier.Change(
                     name,
                     definition(live, name),
@@ -56,8 +55,8 @@ final class StepsByView {
                     scanned(own),
                     transition.premisesLackedBy(own),
                     losing.contains(name),
-                    isReadAlike(name),
-                    readsAsBefore(name),
+                    wasThere && transition.readsAlike(name),
+                    wasThere && transition.stillReads(name),
                     refreshed.contains(name));
             Classifier.classify(change).ifPresent(changes::add);
         }
@@ -111,23 +110,6 @@ final class StepsByView {
         List<BuildStep> others =
                 own.stream().filter(step -> !step.checksOnlyALimit()).toList();
         return others.isEmpty() ? own : others;
-    }
-
-    private boolean isReadAlike(String view) {
-        Catalog.Readable before = live.catalog().relations().get(view);
-        return before != null
-                && transition.readAlike(
-                        before.flows(), next.catalog().relations().get(view).flows());
-    }
-
-    private boolean readsAsBefore(String view) {
-        Catalog.Readable before = live.catalog().relations().get(view);
-        return before != null
-                && transition.stillReads(
-                        next.catalog().relations().get(view).flows(),
-                        before.flows().stream()
-                                .flatMap(flow -> Lifting.storesOf(flow).stream())
-                                .toList());
     }
 
     private List<String> scanned(List<BuildStep> own) {

@@ -42,11 +42,13 @@ class RebuildPlanningTest {
     }
 
     @Test
-    void aViewStaysGreenIfADescendantIsReadStraightFromABaseTable() {
+    void aDescendantThatIsReadStraightFromABaseTableStopsOnAnImageOfIt() {
         Plan plan = regroup(view("named", "SELECT name, n FROM counts JOIN parties ON id = party"));
 
-        assertThat(classOfCounts(plan)).isEqualTo(ChangeClass.GREEN);
-        assertThat(plan.next().retainsPrior()).isTrue();
+        assertThat(classOfCounts(plan)).isEqualTo(ChangeClass.REBUILD);
+        assertThat(plan.rebuild().orElseThrow().images())
+                .containsKey(
+                        plan.next().catalog().tables().get("parties").store().id());
     }
 
     @Test

@@ -33,7 +33,7 @@ class UnwatchedCallsTest {
 
     /** SQL cannot call these, and the planner gives them only some values. */
     private static final List<Function> INTERNAL =
-            List.of(Function.CLOCK, Function.CLAMP, Function.SQRT_AT_SCALE, Function.SERIES_VALUE);
+            List.of(Function.CLOCK, Function.HOME, Function.CLAMP, Function.SQRT_AT_SCALE, Function.SERIES_VALUE);
 
     private static final List<String> TEXTS = List.of(
             "",

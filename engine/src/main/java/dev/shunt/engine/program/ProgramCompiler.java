@@ -2,6 +2,7 @@ package dev.shunt.engine.program;
 
 import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -12,6 +13,7 @@ import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.group.FedValues;
 import dev.shunt.operator.table.TableOperator;
+import dev.shunt.planner.wiring.SharedLookups;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Compiles one dataflow after another, and keeps the operators and flows that an edit leaves alone. */
 public final class ProgramCompiler {
@@ -26,7 +29,7 @@ public final class ProgramCompiler {
     private final Sizes sizes;
 
     private Map<StoreId, CompiledStore> knownStores = Map.of();
-    private Map<Source, CompiledSource> knownSources = Map.of();
+    private Map<List<Reader>, CompiledSource> knownSources = Map.of();
 
     /** It equals only itself, so whoever finds the same one again knows that the store has not changed. */
     private static final class CompiledStore {
@@ -50,10 +53,9 @@ public final class ProgramCompiler {
 
     /** {@code join} is null unless the source is one. */
     private record CompiledSource(
-            List<CompiledStore> stores,
-            List<Reader> readers,
-            List<CompiledFlow> flows,
-            SourceNode.Origin.Joined join) {}
+            Source source, List<CompiledStore> stores, List<CompiledFlow> flows, SourceNode.Origin.Joined join) {}
+
+    private record SharedPass(SharedLookups.Kinship kinship, int level, boolean owed) {}
 
     private record InletName(int store, String part, boolean owed) {}
 
@@ -69,7 +71,7 @@ public final class ProgramCompiler {
         List<Backfill> backfills = Backfill.allOf(nodes);
         backfills.forEach(
                 backfill -> compilation.backfills.put(backfill.target().index(), backfill));
-        compilation.readers.forEach(compilation::addSource);
+        compilation.passes().forEach(compilation::addSource);
         knownStores = compilation.stores;
         knownSources = compilation.sources;
 
@@ -85,7 +87,7 @@ public final class ProgramCompiler {
 
     private final class Compilation {
         private final Map<StoreId, CompiledStore> stores = new HashMap<>();
-        private final Map<Source, CompiledSource> sources = new HashMap<>();
+        private final Map<List<Reader>, CompiledSource> sources = new HashMap<>();
         private final Map<StoreId, StoreNode> nodes = new LinkedHashMap<>();
         private final Map<Source, List<Reader>> readers = new LinkedHashMap<>();
         private final Map<Integer, Backfill> backfills = new HashMap<>();
@@ -136,17 +138,55 @@ public final class ProgramCompiler {
             return node;
         }
 
-        void addSource(Source source, List<Reader> its) {
-            if (source instanceof Source.Unit) {
+        /** The readers of each source, together with those of any that are akin to it. */
+        List<List<Reader>> passes() {
+            var passes = new ArrayList<List<Reader>>();
+            var shared = new HashMap<SharedPass, List<Reader>>();
+            readers.forEach((source, its) -> {
+                List<Reader> earlier = SharedLookups.kinshipOf(source, id -> node(id).store())
+                        .map(kinship -> shared.putIfAbsent(
+                                new SharedPass(
+                                        kinship, levelOf(source), its.stream().anyMatch(this::isOwed)),
+                                its))
+                        .orElse(null);
+                if (earlier == null) {
+                    passes.add(its);
+                } else {
+                    earlier.addAll(its);
+                }
+            });
+            return passes.stream()
+                    .flatMap(its -> SharedLookups.fit(sourcesOf(its))
+                            ? Stream.of(its)
+                            : its.stream().map(List::of))
+                    .toList();
+        }
+
+        private static List<Source> sourcesOf(List<Reader> its) {
+            return its.stream().map(reader -> reader.input().flow().source()).toList();
+        }
+
+        private boolean isOwed(Reader reader) {
+            Backfill backfill = backfills.get(node(reader.target.bound.id()).index());
+            return backfill != null && backfill.owes(reader.input());
+        }
+
+        void addSource(List<Reader> its) {
+            if (sourcesOf(its).getFirst() instanceof Source.Unit) {
                 // It never changes.
                 return;
             }
-            List<CompiledStore> read = source.stores().map(stores::get).toList();
-            CompiledSource compiled = knownSources.get(source);
-            if (compiled == null || !compiled.stores.equals(read) || !compiled.readers.equals(its)) {
-                compiled = compileSource(source, read, its);
+            List<CompiledStore> read = sourcesOf(its).stream()
+                    .flatMap(Source::stores)
+                    .distinct()
+                    .map(stores::get)
+                    .toList();
+            CompiledSource compiled = knownSources.get(its);
+            if (compiled == null || !compiled.stores.equals(read)) {
+                compiled = compileSource(read, its);
             }
-            sources.put(source, compiled);
+            sources.put(its, compiled);
+            Source source = compiled.source;
             var inputs = new ArrayList<SourceNode.InputNode>();
             for (int place = 0; place < its.size(); place++) {
                 inputs.add(connect(its.get(place), compiled.flows.get(place)));
@@ -154,13 +194,21 @@ public final class ProgramCompiler {
             levels.get(levelOf(source)).sources().add(new SourceNode(subscribe(source, compiled), inputs));
         }
 
-        private CompiledSource compileSource(Source source, List<CompiledStore> read, List<Reader> its) {
+        private CompiledSource compileSource(List<CompiledStore> read, List<Reader> its) {
             var expressions = new VectorCompiler();
-            List<CompiledFlow> flows = its.stream()
-                    .map(reader -> new CompiledFlow(reader.input(), reader.target.operator, expressions))
-                    .toList();
+            List<Flow> united = SharedLookups.overOneSource(
+                    its.stream().map(reader -> reader.input().flow()).toList(), id -> node(id).store());
+            Source source = united.getFirst().source();
+            var flows = new ArrayList<CompiledFlow>();
+            for (Reader reader : its) {
+                StoreInput input = reader.input();
+                flows.add(new CompiledFlow(
+                        new StoreInput(united.get(flows.size()), input.accumulators(), input.fill()),
+                        reader.target.operator,
+                        expressions));
+            }
             boolean isJoin = !(source instanceof Source.Stored || source instanceof Source.FedValues);
-            return new CompiledSource(read, its, flows, isJoin ? compileJoin(source, columnsOf(flows)) : null);
+            return new CompiledSource(source, read, flows, isJoin ? compileJoin(source, columnsOf(flows)) : null);
         }
 
         private SourceNode.Origin.Joined compileJoin(Source source, BitSet wanted) {

@@ -71,7 +71,8 @@ final class Marking implements StoreOperator.Update {
         this.work = work;
         this.runs = runs;
         keyWidth = store.keyWidth();
-        mostListed = store.mostListed().orElseThrow();
+        // Listing more than a batch gains little, and so the random tests, whose batches are tiny, mark keys too.
+        mostListed = Math.min(store.mostListed().orElseThrow(), work.sizes().batchRows());
         state = new TreeMap<>(before);
         part = parts.keySet().iterator().next();
         added = parts.get(part);

@@ -44,7 +44,11 @@ final class KeyPrefixes {
             case Source.Unit _, Source.FedValues _ -> {}
             case Source.Stored(StoreId store) ->
                 finder.addStored(flow.filter(), stores.apply(store).keyColumns());
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp -> {
+                finder.addSide(
+                        lookedUp.rows(), stores.apply(lookedUp.rows().store()).keyColumns(), 0);
+                finder.addLookedUp(lookedUp, stores);
+            }
             case Source.Joined join -> {
                 // A side that an outer join pads is all NULL, and so equals no constant: either side tells the key.
                 int offset = 0;
@@ -54,8 +58,34 @@ final class KeyPrefixes {
                 }
             }
         }
+        List<Expression> conjuncts = Expressions.conjuncts(flow.filter());
+        conjuncts.forEach(finder::restrict);
+        return conjuncts.stream().anyMatch(KeyPrefixes::comparesNull) ? List.of() : finder.prefixes();
+    }
+
+    /** The keys that one of a flow's lookups has for the rows that pass its filter, if that leaves only a few. None holds a NULL. */
+    static Optional<List<List<Object>>> askedOf(
+            Source.Lookup lookup, Flow flow, java.util.function.Function<StoreId, Store> stores) {
+        var finder = new KeyPrefixes();
+        for (int position = 0; position < lookup.key().size(); position++) {
+            if (lookup.key().get(position) instanceof Column(int index, Type type)) {
+                finder.keyParts.put(index, new KeyPart(position, type));
+            }
+        }
+        finder.addLookedUp((Source.LookedUp) flow.source(), stores);
         Expressions.conjuncts(flow.filter()).forEach(finder::restrict);
-        return finder.prefixes();
+        return Optional.of(finder.prefixes())
+                .filter(keys -> keys.stream()
+                        .allMatch(key ->
+                                !key.isEmpty() && key.size() == lookup.key().size()));
+    }
+
+    /** As when a key is asked of the half of a full join that lacks it. */
+    private static boolean comparesNull(Expression conjunct) {
+        return conjunct instanceof Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.IN)
+                && call.argument(0) instanceof Constant constant
+                && constant.value() == null;
     }
 
     /** The key column of a store that an expression over its rows equals, if any. */
@@ -80,6 +110,23 @@ final class KeyPrefixes {
             int column = offset + i;
             stored.addStored(side.columns().get(i), keyColumns);
             stored.keyPartOf(side.columns().get(i)).ifPresent(part -> keyParts.put(column, part));
+        }
+    }
+
+    /** A key column of what is looked up is NULL, or equals the value by which it was found. */
+    private void addLookedUp(Source.LookedUp source, java.util.function.Function<StoreId, Store> stores) {
+
+        int offset = source.rows().columns().size();
+        for (Source.Lookup lookup : source.lookups()) {
+            List<Integer> keyColumns = stores.apply(lookup.side().store()).keyColumns();
+            var found = new KeyPrefixes();
+            found.addSide(
+                    lookup.side(),
+                    keyColumns.subList(keyColumns.size() - lookup.key().size(), keyColumns.size()),
+                    offset);
+            found.keyParts.forEach((column, own) ->
+                    keyPartOf(lookup.key().get(own.position())).ifPresent(part -> keyParts.put(column, part)));
+            offset += lookup.side().columns().size();
         }
     }
 
@@ -128,6 +175,15 @@ final class KeyPrefixes {
         }
         if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
             return Optional.empty();
+        }
+        List<Expression> values = call.arguments().stream()
+                .filter(argument -> !(argument instanceof Constant constant && constant.value() == null))
+                .toList();
+        if (call.function() == Function.COALESCE && values.size() == 1) {
+            return keyPartOf(values.getFirst());
+        }
+        if (call.function() == Function.CASE && call.arguments().size() == 3 && !values.contains(call.argument(2))) {
+            return keyPartOf(call.argument(1));
         }
         return keyPartOf(call.arguments().getFirst()).filter(part -> switch (call.function()) {
             case CAST -> keepsValue(part.type(), call.type());

@@ -21,13 +21,16 @@ import java.util.Set;
 /**
  * Finds where a flow's rows are, also when the filter names a key that the flow's own store is not spread by.
  *
- * <p>A join is spread by its join key, so a lookup of an order in {@code orders JOIN customers} would ask every shard.
+ * <p>A binary join is spread by its join key, so a lookup of an order in {@code orders JOIN customers} would ask every shard.
  * But an index holds exactly what its inputs give at the same point. So the lookup is passed upstream until it meets a
  * store with that key, and the rows found there name the join key. That costs one shard for each join, and no state.
  */
 final class KeyTracer {
     /** Beyond this, asking all shards once is cheaper. */
     private static final int MAX_KEYS = 64;
+
+    /** Each costs two requests, one after the other. Beyond this, every shard looks into its own referrers. */
+    private static final int MAX_REFERRERS = 6;
 
     /** Bounds the search, which branches at each join. */
     private static final int MAX_STEPS = 64;
@@ -56,12 +59,21 @@ final class KeyTracer {
                                 id,
                                 flow.filter(),
                                 snapshot.store(id).keyColumns().size()));
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp(Source.Side rows, var _, var _) ->
+                covering(direct, rows.store())
+                        .or(() -> Referrals.of(flow, snapshot::store)
+                                .flatMap(referrals ->
+                                        referrals.onAllShards(snapshot::scan, snapshot::store, MAX_REFERRERS)))
+                        .or(() -> traceSide(
+                                rows,
+                                0,
+                                flow.filter(),
+                                snapshot.store(rows.store()).keyColumns().size()));
             case Source.Joined join ->
                 covering(direct, join.left().store())
-                        .or(() -> traceSide(join, join.left(), 0, flow.filter()))
-                        .or(() -> traceSide(
-                                join, join.right(), join.left().columns().size(), flow.filter()));
+                        .or(() -> traceSide(join.left(), 0, flow.filter(), join.keyWidth()))
+                        .or(() ->
+                                traceSide(join.right(), join.left().columns().size(), flow.filter(), join.keyWidth()));
         };
     }
 
@@ -71,8 +83,7 @@ final class KeyTracer {
     }
 
     /** Only conditions that NULL padding fails show that a row has come from this side's store. */
-    private Optional<List<List<Object>>> traceSide(
-            Source.Joined join, Source.Side side, int offset, Expression filter) {
+    private Optional<List<List<Object>>> traceSide(Source.Side side, int offset, Expression filter, int keyWidth) {
         int width = side.columns().size();
         List<Expression> own = Expressions.conjuncts(filter).stream()
                 .filter(conjunct -> Expressions.columns(conjunct).stream()
@@ -81,7 +92,7 @@ final class KeyTracer {
                 .filter(conjunct -> !Evaluator.lenient(conjunct).test(new Object[width]))
                 .map(conjunct -> Expressions.substitute(conjunct, side.columns()))
                 .toList();
-        return own.isEmpty() ? Optional.empty() : trace(side.store(), Expressions.and(own), join.keyWidth());
+        return own.isEmpty() ? Optional.empty() : trace(side.store(), Expressions.and(own), keyWidth);
     }
 
     /** The first {@code keyWidth} key columns of the rows of an index that meet a condition. */

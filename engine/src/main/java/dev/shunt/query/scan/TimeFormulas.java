@@ -47,6 +47,9 @@ final class TimeFormulas {
             var pairs = new Source.Joined(JoinKind.INNER, join.keyWidth(), join.left(), join.right(), Expression.TRUE);
             formulas.search(pairs, join.condition(), List.of());
         }
+        if (flow.source() instanceof Source.LookedUp lookedUp) {
+            formulas.search(lookedUp);
+        }
         formulas.search(flow.source(), flow.filter(), flow.columns());
         return formulas;
     }
@@ -64,6 +67,18 @@ final class TimeFormulas {
                 }
             }
         }
+    }
+
+    private void search(Source.LookedUp source) {
+        source.sides().forEach(side -> search(new Source.Stored(side.store()), side.filter(), side.columns()));
+        var unfiltered = new Source.LookedUp(source.rows(), source.lookups(), Expression.TRUE);
+        search(
+                unfiltered,
+                Expression.TRUE,
+                source.lookups().stream()
+                        .flatMap(lookup -> lookup.key().stream())
+                        .toList());
+        search(unfiltered, source.filter(), List.of());
     }
 
     private void search(Source source, Expression filter, List<Expression> columns) {

@@ -27,6 +27,11 @@ public final class Dice {
         return seed % 3 == 0;
     }
 
+    /** Every fourth seed draws mostly stars and snowflakes: many joins, each on a whole key. */
+    boolean joinsByKeys() {
+        return seed % 4 == 2;
+    }
+
     public long seed() {
         return seed;
     }

@@ -17,6 +17,8 @@ public enum JoinEdit implements Edit {
     DROP_SUBQUERY,
     NARROW_JOINED_SIDE,
     FULL_JOIN_BY_KEY,
+    ADD_LOOKUP,
+    EXCHANGE_LOOKUP,
     ADD_READER,
     ADD_JOINING_READER;
 
@@ -27,6 +29,7 @@ public enum JoinEdit implements Edit {
     public Optional<Schema> applyAt(Site site) {
         Dice dice = site.dice();
         Optional<Select> small = site.select().filter(it -> it.from().size() < MOST_SOURCES);
+        var lookups = new KeyJoins(dice, site.schema().before(site.position()));
         return switch (this) {
             case REQUIRE_MATCH ->
                 site.select().flatMap(it -> requireMatch(it, site)).map(site::with);
@@ -67,6 +70,12 @@ public enum JoinEdit implements Edit {
                 site.select().filter(it -> it.from().size() > 1).map(it -> site.with(narrowSide(it, site)));
             case FULL_JOIN_BY_KEY ->
                 small.flatMap(it -> join(it, site, "FULL JOIN", true)).map(site::with);
+            case ADD_LOOKUP -> site.select().flatMap(lookups::addTo).map(site::with);
+            case EXCHANGE_LOOKUP ->
+                site.select()
+                        .filter(it -> it.from().size() > 1)
+                        .flatMap(lookups::exchangeIn)
+                        .map(site::with);
             case ADD_READER -> reader(site, false);
             case ADD_JOINING_READER -> site.grouped().flatMap(_ -> reader(site, true));
         };

@@ -125,7 +125,8 @@ final class QueryGenerator {
 
     private Select select() {
         Select select = body();
-        var items = new ArrayList<Item>();
+        var items = new ArrayList<Item>(
+                dice.joinsByKeys() && dice.percent(60) ? new KeyJoins(dice, schema).keyItems(select) : List.of());
         for (Scope.Term term : dice.shuffled(outputs(select).terms())) {
             if (select.grouping().isPresent() ? dice.percent(90) : items.size() < 2) {
                 items.add(new Item(term.sql(), term.domain().newColumn(dice)));
@@ -157,7 +158,13 @@ final class QueryGenerator {
     private Select body() {
         Select select = Select.of(List.of(), source(MAX_SIZE));
         int rows = size;
-        for (int joins = dice.tame() && dice.percent(50) ? 0 : dice.oneOf(0, 0, 0, 1, 1, 2);
+        boolean snowflake = dice.joinsByKeys() && dice.percent(75);
+        for (int lookups = snowflake ? dice.between(1, 4) : 0; lookups > 0; lookups--) {
+            select = new KeyJoins(dice, schema).addTo(select).orElse(select);
+        }
+        for (int joins = (snowflake && dice.percent(85)) || (dice.tame() && dice.percent(50))
+                        ? 0
+                        : dice.oneOf(0, 0, 0, 1, 1, 2);
                 joins > 0 && rows * Schema.TABLE_SIZE <= MAX_SIZE;
                 joins--) {
             select = withJoin(select, MAX_SIZE / rows);

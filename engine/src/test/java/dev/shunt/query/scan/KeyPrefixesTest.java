@@ -14,6 +14,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ class KeyPrefixesTest {
     void followTheKeyOnlyThroughWhatKeepsItsValue(String query, String value, String prefixes) {
         var file = new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query);
         GraphVersion version = new Planner()
+                .taking(Precautions.ONLY_INDEXES)
                 .plan(GraphVersion.EMPTY, List.of(file), new PlanOptions(false, false, false, Optional.empty()), 1)
                 .next();
         Map<StoreId, Store> stores = version.dataflow().stores().stream().collect(toMap(Store::id, store -> store));

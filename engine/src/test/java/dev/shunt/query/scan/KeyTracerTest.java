@@ -8,11 +8,18 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
+import dev.shunt.planner.wiring.Stores;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.StatementBinder;
@@ -22,6 +29,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,8 +60,72 @@ class KeyTracerTest {
             SELECT id % 100 AS id, town FROM sales JOIN shops USING (shop)                                  | false
             """)
     void giveTheSameRowsAsAScanWithoutAskingEveryShard(String view, boolean isKey) {
+        lookUpById(view, isKey, Precautions.NONE);
+        lookUpById(view, isKey, Precautions.ONLY_INDEXES);
+    }
+
+    /** Shop 100 has 2 sales, shop 7 has dozens, and shop 9 has so many that they are only marked. Shop 2 is unknown, and 44 has none. */
+    @ParameterizedTest
+    @CsvSource({"sales.shop, JOIN", "shops.shop, LEFT JOIN", "shop, FULL JOIN"})
+    void aReadByAForeignKeyScansNoFactsUnlessTheKeyIsHot(String column, String join) {
+        String view = "CREATE VIEW v AS SELECT %s, id, town FROM sales %s shops USING (shop)".formatted(column, join);
+        Plan plan = new Planner()
+                .plan(
+                        GraphVersion.EMPTY,
+                        List.of(new SourceFile("graph.sql", TABLES + view)),
+                        new PlanOptions(false, false, false, Optional.empty()),
+                        1);
+        Catalog catalog = plan.next().catalog();
+        try (EngineRig rig = EngineRig.inMemory(2, 4, 1)) {
+            rig.fill(plan.transition(), 1_000);
+            var rows = new ArrayList<>(rows(catalog));
+            rows.add(EngineRig.upsert(catalog.tables().get("shops"), 100L, 1L));
+            for (long id = SALES; id < 2 * SALES; id++) {
+                rows.add(EngineRig.upsert(catalog.tables().get("sales"), id, id < SALES + 2 ? 100L : 9L, 0L));
+            }
+            rig.write(plan.next().dataflow(), rows);
+            List<List<String>> all = query(rig, catalog, "SELECT * FROM v");
+            for (int shop : List.of(100, 7, 9, 2, 44)) {
+                prefixesAsked.clear();
+                assertThat(query(rig, catalog, "SELECT * FROM v WHERE shop = " + shop))
+                        .containsExactlyInAnyOrderElementsOf(all.stream()
+                                .filter(row -> Integer.toString(shop).equals(row.getFirst()))
+                                .toList());
+                assertThat(prefixesAsked.contains(List.of()))
+                        .as("whether all shards were asked for shop %d", shop)
+                        .isEqualTo(shop < SHOPS);
+            }
+
+            // Only a scan would find a sale that the referrers have missed.
+            var dataflow = new Dataflow(plan.next().dataflow().stores().stream()
+                    .map(KeyTracerTest::unfedIfReferrers)
+                    .toList());
+            rig.write(
+                    dataflow,
+                    List.of(
+                            EngineRig.upsert(catalog.tables().get("sales"), -7L, 7L, 0L),
+                            EngineRig.upsert(catalog.tables().get("sales"), -9L, 9L, 0L)));
+            assertThat(query(rig, catalog, "SELECT * FROM v WHERE shop = 7 AND id + 0 < 0"))
+                    .isEmpty();
+            assertThat(query(rig, catalog, "SELECT * FROM v WHERE shop = 9 AND id + 0 < 0"))
+                    .hasSize(1);
+        }
+    }
+
+    private static Store unfedIfReferrers(Store store) {
+        if (!(store instanceof Store.Index index) || index.mostListed().isEmpty()) {
+            return store;
+        }
+        Flow fed = index.inputs().getFirst().flow();
+        var nothing = new StoreInput(
+                new Flow(fed.source(), Expression.FALSE, fed.columns(), fed.copies()), List.of(), OptionalInt.empty());
+        return Stores.like(index, index.id(), List.of(nothing), Optional.empty());
+    }
+
+    private void lookUpById(String view, boolean isKey, Precautions layout) {
         var file = new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + view);
         Plan plan = new Planner()
+                .taking(layout)
                 .plan(GraphVersion.EMPTY, List.of(file), new PlanOptions(false, false, false, Optional.empty()), 1);
         Catalog catalog = plan.next().catalog();
         try (EngineRig rig = EngineRig.inMemory(2, 4, 1)) {

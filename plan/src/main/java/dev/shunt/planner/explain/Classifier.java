@@ -121,6 +121,7 @@ public final class Classifier {
             case PATCHED_ROLL_UP -> "it is rolled up from finer groups, and takes the rows that differ";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
+            case COPY -> "what it looks up is copied to the shards of its rows";
             case CHECK, RECHECK -> "its rows are tested before the swap";
             case BUILD -> "its new state is hidden until it is filled";
         };
@@ -134,6 +135,7 @@ public final class Classifier {
             case ROLL_UP, PATCHED_ROLL_UP -> "no state holds its aggregates at this grain";
             case WIDEN -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
+            case COPY -> "no copy has all that it looks up";
             case CHECK, RECHECK -> "an expression could fail on a row that is already there";
             case BUILD -> "no state holds its rows";
         };

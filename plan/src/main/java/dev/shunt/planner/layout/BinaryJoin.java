@@ -17,6 +17,7 @@ import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.wiring.Half;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,8 +97,25 @@ final class BinaryJoin {
                     .forEach(read::add);
         }
         List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        return Optional.of(new IndexRequest(
-                operand(side).rows(), innerIds.get(side), terms, key.partitionWidth, List.copyOf(read)));
+        return Optional.of(
+                new IndexRequest(withWholeKey(side), innerIds.get(side), terms, key.partitionWidth, List.copyOf(read)));
+    }
+
+    /** Rows whose key is NULL would all lie on one shard. They match nothing, so only a side that keeps such rows needs them. */
+    private Rows withWholeKey(int side) {
+        Rows rows = operand(side).rows();
+        if (kind == JoinKind.FULL || (side == Port.LEFT && (kind == JoinKind.LEFT || kind == JoinKind.ANTI))) {
+            return rows;
+        }
+        List<Term> present = key.parts.stream()
+                .filter(part -> part.function == Function.EQUAL)
+                .flatMap(part -> TermLogic.conjuncts(Terms.present(part.of(side))).stream())
+                .toList();
+        return present.isEmpty() ? rows : rows.where(Lists.concatenate(rows.conditions(), present));
+    }
+
+    boolean needsNoIndex() {
+        return !asStored.contains(false);
     }
 
     Likeness likeness(int side) {

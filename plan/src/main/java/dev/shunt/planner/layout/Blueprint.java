@@ -8,6 +8,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
@@ -19,6 +20,7 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.normalize.NormalRelation;
 import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Lists;
@@ -33,12 +35,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
     private static final int MOST_ATTEMPTS_TO_SHARE = 3;
 
     private final Precedent precedent;
+    private final LookupPolicy policy;
     private final Hindsight hindsight;
     private final int attempt;
     private final Map<Identity, JoinOrder> orders;
@@ -47,6 +52,8 @@ public final class Blueprint {
 
     private final Map<String, ViewChange> changes;
     private final JoinLayout joins;
+    private final SnowflakeSearch snowflakes;
+
     private final Map<StoreId, Design> designs = new LinkedHashMap<>();
     /** All but the indexes, of which several may have the same rows. */
     private final Map<Identity, Design> byIdentity = new HashMap<>();
@@ -55,18 +62,21 @@ public final class Blueprint {
     private int placeholders;
     private String currentView = "";
 
-    public Blueprint(Precedent precedent, Map<String, ViewChange> changes) {
-        this(precedent, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>());
+    public Blueprint(Precedent precedent, Map<String, ViewChange> changes, LookupPolicy policy) {
+        this(precedent, policy, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>());
     }
 
     private Blueprint(
             Precedent precedent,
+            LookupPolicy policy,
             Map<String, ViewChange> changes,
             Hindsight hindsight,
             int attempt,
             Map<Identity, JoinOrder> orders,
             Map<Identity, GroupKey> groupKeys) {
         this.groupKeys = groupKeys;
+        this.policy = policy;
+        this.snowflakes = new SnowflakeSearch(this::keyOf, policy);
         this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
@@ -88,7 +98,7 @@ public final class Blueprint {
     }
 
     private Blueprint with(Hindsight learnt) {
-        return new Blueprint(precedent, changes, learnt, attempt + 1, orders, groupKeys);
+        return new Blueprint(precedent, policy, changes, learnt, attempt + 1, orders, groupKeys);
     }
 
     public List<Design> designs() {
@@ -168,17 +178,48 @@ public final class Blueprint {
         Identity id = rows.id().andInAnyOrder(leaves);
         List<Tap> found = taps.get(id);
         if (found == null) {
-            found = JoinOrder.isJoin(rows)
-                    ? joined(rows, leaves)
-                    : unfiltered(rows, Lists.concatenate(leaves, rows.conjuncts())).stream()
-                            .map(tap -> tap.where(rows.conjuncts()))
-                            .toList();
+            found = JoinOrder.isJoin(rows) ? joined(rows, leaves) : filtered(rows, leaves);
             taps.put(id, found);
         }
         return found;
     }
 
+    private List<Tap> filtered(Rows rows, List<Term> leaves) {
+        Optional<TwoStageTop> top = TwoStageTop.of(rows).filter(stages -> !staysInOneStage(rows, stages));
+        if (top.isPresent()) {
+            return restated(top.get().rows(), top.get().restate(), leaves);
+        }
+        List<Tap> found = unfiltered(rows, Lists.concatenate(leaves, rows.conjuncts())).stream()
+                .map(tap -> tap.where(rows.conjuncts()))
+                .toList();
+        // The filter may need the side that the second half of a full join lacks.
+        boolean needsOneHalf = rows.soleAtom().orElse(null) instanceof Atom.Full
+                && found.size() == 2
+                && Prover.implies(found.getLast().filter(), Expression.FALSE);
+        return needsOneHalf ? List.of(found.getFirst()) : found;
+    }
+
+    /** A ranking of all the rows is used if it is live, or if only such a one could be patched. */
+    private boolean staysInOneStage(Rows rows, TwoStageTop stages) {
+        Identity whole = rows.soleAtom().orElseThrow().id();
+        return precedent.holds(whole)
+                || (precedent.hasRankingLike(whole)
+                        && !precedent.hasRankingLike(
+                                stages.rows().soleAtom().orElseThrow().id()));
+    }
+
+    /** Reads some rows from others, which are the same in other words. */
+    private List<Tap> restated(Rows others, UnaryOperator<Term> restate, List<Term> columns) {
+        return taps(others, columns.stream().map(restate).toList()).stream()
+                .map(tap -> new Tap(tap.input(), tap.filter(), tap.copies(), leaf -> tap.read(restate.apply(leaf))))
+                .toList();
+    }
+
     private List<Tap> joined(Rows rows, List<Term> leaves) {
+        Optional<Snowflake> snowflake = snowflake(rows);
+        if (snowflake.isPresent()) {
+            return SnowflakeReader.taps(this, snowflake.get(), leaves);
+        }
         List<Term> last = joins.order(rows).lastTests();
         if (last.isEmpty()) {
             return joins.join(rows, leaves).tapsFor(rows);
@@ -188,7 +229,53 @@ public final class Blueprint {
                 .toList();
     }
 
+    /** Empty also where a binary join needs no store, and lookups would: a semi join to groups by a part of their key, say. */
+    Optional<Snowflake> snowflake(Rows rows) {
+        return snowflakes
+                .of(rows)
+                .filter(found -> found.stores() == 0
+                        || rows.instances().size() > 2
+                        || !joins.order(rows).lastJoin(List.of()).join().needsNoIndex());
+    }
+
+    /**
+     * Whether a table's rows are to go to the one key that they look up. Where a ranking spreads them by it anyway, that adds no
+     * skew, and takes one store where copies take three. Once either way is live, it stays.
+     */
+    boolean moves(Atom.Table table, List<Term> key) {
+        var foreignKey = new ForeignKey(
+                table.store(), key.stream().map(StoredColumns::read).toList());
+        return precedent.isMovedTo(foreignKey) || (!precedent.hasDemand(foreignKey) && policy.isRankedBy(table, key));
+    }
+
+    /** Reads an operand's rows, and its leaves, from an index that covers them. */
+    Tap scan(IndexDesign index, Operand operand) {
+        RowDesign store = index.store();
+        Expression filter = Terms.toExpression(
+                Terms.and(operand.rows().conditionsBeyond(index.rows())), leaf -> store.read(leaf, currentView));
+        return new Tap(
+                new Input.Scan(store.shape().id()),
+                filter,
+                Expression.ONE,
+                leaf -> store.read(operand.restate().apply(leaf), currentView));
+    }
+
     GroupDesign groups(Atom.Group group) {
+        GroupDesign design = designOf(group);
+        design.markAsWritten();
+        return design;
+    }
+
+    /** For a semi or anti join. */
+    Tap keysOf(Atom.Group group) {
+        return scan(designOf(group));
+    }
+
+    private static Tap scan(GroupDesign design) {
+        return new Tap(new Input.Scan(design.shape().id()), leaf -> design.read(leaf.attribute()));
+    }
+
+    private GroupDesign designOf(Atom.Group group) {
         return design(group.id(), GroupDesign.class, () -> new GroupDesign(this, group, keyOf(group), placeholder()));
     }
 
@@ -212,16 +299,28 @@ public final class Blueprint {
         }
         return switch (rows.instances().getFirst().atom()) {
             case Atom.Table table -> List.of(new Tap(new Input.Scan(table.store()), StoredColumns::slot));
-            case Atom.Group group -> {
-                GroupDesign design = groups(group);
-                yield List.of(new Tap(new Input.Scan(design.shape().id()), leaf -> design.read(leaf.attribute())));
-            }
+            case Atom.Group group -> List.of(scan(groups(group)));
             case Atom.Union union -> branches(union, columns);
             case Atom.Ranked ranked -> List.of(passing(ranking(ranked)));
             case Atom.Sealed sealed -> List.of(stored(sealed, columns));
-            case Atom.Full full -> joins.taps(fullJoin(full, rows.instances().getFirst()), columns);
+            case Atom.Full full ->
+                inHalves(full, columns)
+                        .orElseGet(
+                                () -> joins.taps(fullJoin(full, rows.instances().getFirst()), columns));
             case Atom.Attachment _, Atom.Self _ -> throw new IllegalArgumentException("it has no rows of its own");
         };
+    }
+
+    /** Empty unless both halves are lookups. */
+    private Optional<List<Tap>> inHalves(Atom.Full full, List<Term> columns) {
+        return Stream.of(Attribute.Passed.Side.values())
+                .map(first -> FullJoinHalf.of(full, first))
+                .filter(halves -> halves.stream()
+                        .allMatch(half -> snowflakes.of(half.rows()).isPresent()))
+                .findFirst()
+                .map(halves -> halves.stream()
+                        .flatMap(half -> restated(half.rows(), half::restate, columns).stream())
+                        .toList());
     }
 
     private BinaryJoin fullJoin(Atom.Full full, Instance instance) {

@@ -38,6 +38,7 @@ public final class GroupDesign implements Design {
     private final Cell first;
     private final List<Column> columns = new ArrayList<>();
     private final Map<Identity, Integer> positions = new HashMap<>();
+    private boolean written;
 
     GroupDesign(Blueprint blueprint, Atom.Group group, GroupKey key, StoreId placeholder) {
         this.blueprint = blueprint;
@@ -87,6 +88,16 @@ public final class GroupDesign implements Design {
 
     public List<Column> columns() {
         return List.copyOf(columns);
+    }
+
+    /** Whether it only tells a semi or anti join which keys there are, as an index would. */
+    public boolean standsForIndex() {
+        return !written;
+    }
+
+    /** Some view has these groups in its normal form. */
+    void markAsWritten() {
+        written = true;
     }
 
     /** A global group counts one more than its rows, by its last edge, so that it is there without any. */

@@ -10,6 +10,7 @@ import dev.shunt.planner.wiring.Port;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Lays out a blueprint's joins and their indexes, as {@link LayoutSearch} advises. */
 final class JoinLayout {
@@ -44,7 +45,7 @@ final class JoinLayout {
      * the lookup is then fed as before, and can stay as it is.
      */
     Rows asBefore(Rows rows, List<Term> columns) {
-        if (blueprint.liveIndexes().change() == ViewChange.NONE || !JoinOrder.isJoin(rows)) {
+        if (blueprint.liveIndexes().change() == ViewChange.NONE || !isBinary(rows)) {
             return rows;
         }
         List<Instance> needed = rows.supplying(columns).instances();
@@ -55,7 +56,7 @@ final class JoinLayout {
                                 .liveIndexes()
                                 .wasJoined(order(rows).endingWith(lookup).join().likeness(Port.RIGHT)))
                 .map(rows::withoutLookup)
-                .filter(fewer -> JoinOrder.isJoin(fewer) && isAsBefore(fewer, columns))
+                .filter(fewer -> isBinary(fewer) && isAsBefore(fewer, columns))
                 .findFirst()
                 .orElse(rows);
     }
@@ -74,9 +75,19 @@ final class JoinLayout {
 
     /** An index that covers the request. */
     IndexDesign index(IndexRequest request) {
+        return index(request, _ -> true);
+    }
+
+    /** One whose rows also suit, as those that are requested do. */
+    IndexDesign index(IndexRequest request, Predicate<Rows> suits) {
         IndexDesign index = switch (search().index(request)) {
-            case IndexChoice.Shared(double _, IndexDesign found) -> found;
-            case IndexChoice.Own(double _, Rows rows) -> create(request.of(rows));
+            case IndexChoice.Shared(double _, IndexDesign found) when suits.test(found.rows()) -> found;
+            case IndexChoice.Own(double _, Rows rows) when suits.test(rows) -> create(request.of(rows));
+            case IndexChoice _ ->
+                shared.indexesCovering(request).stream()
+                        .filter(found -> suits.test(found.rows()))
+                        .findFirst()
+                        .orElseGet(() -> create(request));
         };
         request.columnsWithin(index.rows()).forEach(column -> index.store().read(column, blueprint.currentView()));
         return index;
@@ -103,7 +114,7 @@ final class JoinLayout {
     private IndexDesign create(IndexRequest request) {
         Rows rows = request.rows();
         Optional<JoinDesign> input =
-                JoinOrder.isJoin(rows) ? Optional.of(join(rows, request.keyAndColumns())) : Optional.empty();
+                isBinary(rows) ? Optional.of(join(rows, request.keyAndColumns())) : Optional.empty();
         List<Tap> taps =
                 input.map(join -> join.tapsFor(rows)).orElseGet(() -> blueprint.taps(rows, request.keyAndColumns()));
         Rows offered = input.map(join -> rows.withLookupsOf(join.rows())).orElse(rows);
@@ -113,7 +124,11 @@ final class JoinLayout {
     }
 
     private LayoutSearch search() {
-        return new LayoutSearch(shared, hindsight, blueprint.liveIndexes(), this::order);
+        return new LayoutSearch(shared, hindsight, blueprint.liveIndexes(), this::order, this::isBinary);
+    }
+
+    private boolean isBinary(Rows rows) {
+        return JoinOrder.isJoin(rows) && blueprint.snowflake(rows).isEmpty();
     }
 
     JoinOrder order(Rows rows) {

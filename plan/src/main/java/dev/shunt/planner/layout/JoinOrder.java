@@ -17,14 +17,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,12 +60,8 @@ final class JoinOrder {
     /** A guess at the size of a side that is looked up, as a share of the rows that look it up. */
     private static final double LOOKED_UP_SHARE = 0.125;
 
-    /** Merged lookups have about as many rows as what looks them up, but far fewer columns. */
-    private static final double MERGED_SHARE = 0.5;
-
-    private static final int FEWEST_INSTANCES_OF_WIDE_ROWS = 4;
     private static final int MOST_INSTANCES_TO_CUT = 12;
-    private static final int MOST_LOOKUPS_TO_COMBINE = 4;
+
     private static final int MOST_CUTS = 64;
 
     /** About what a split keeps for each instance and condition of its rows. */
@@ -85,7 +79,7 @@ final class JoinOrder {
     private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
 
     private final Map<Instance, Split> endings = new HashMap<>();
-    private List<Split> mergedLookups;
+
     private List<Split> otherSplits;
 
     JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
@@ -144,23 +138,6 @@ final class JoinOrder {
         return endings.computeIfAbsent(lookup, _ -> split(attach(allBut(List.of(lookup)), lookup)));
     }
 
-    /** The last joins that are {@link MergedLookups}. These have at most a row for each of the rows' keys. */
-    List<Split> mergedLookups() {
-        if (mergedLookups == null) {
-            mergedLookups = freeLookups()
-                    .collect(Collectors.groupingBy(MergedLookups::anchorsOf, LinkedHashMap::new, Collectors.toList()))
-                    .entrySet()
-                    .stream()
-                    .filter(alike -> alike.getValue().size() > 1
-                            && !alike.getKey().isEmpty()
-                            && Dependencies.of(rows, alike.getKey()).fixesRow())
-                    .flatMap(alike -> subsets(alike.getValue()).stream())
-                    .flatMap(lookups -> merging(lookups).stream())
-                    .toList();
-        }
-        return mergedLookups;
-    }
-
     /** The lookups on which nothing else hangs. */
     Stream<Instance> freeLookups() {
         return attachments.stream().filter(each -> each.isLookup() && canComeLast(each) && !givesJoinKey(each));
@@ -174,33 +151,6 @@ final class JoinOrder {
                         .map(Term.Leaf::instance)
                         .anyMatch(instance -> instance.isLookup() && givesJoinKey(instance)))
                 .toList();
-    }
-
-    /** Those of two or more, the largest first. */
-    private static List<List<Instance>> subsets(List<Instance> all) {
-        if (all.size() > MOST_LOOKUPS_TO_COMBINE) {
-            return List.of(all);
-        }
-        return IntStream.range(0, 1 << all.size())
-                .mapToObj(set -> IntStream.range(0, all.size())
-                        .filter(i -> (set & 1 << i) != 0)
-                        .mapToObj(all::get)
-                        .toList())
-                .filter(subset -> subset.size() > 1)
-                .sorted(Comparator.comparingInt(subset -> -subset.size()))
-                .toList();
-    }
-
-    /** Empty if what looks them up is hardly wider than they are. */
-    private Optional<Split> merging(List<Instance> lookups) {
-        Operand left = Operand.part(rows, allBut(lookups));
-        if (left.rows().instances().size() < FEWEST_INSTANCES_OF_WIDE_ROWS) {
-            return Optional.empty();
-        }
-        MergedLookups merged = MergedLookups.of(lookups);
-        var conjuncts = new BinaryJoin.Conjuncts(List.of(), merged.condition(), conditionsBeyond(left));
-        var join = new BinaryJoin(JoinKind.LEFT, left, merged.operand(), conjuncts, groupKeys);
-        return Optional.of(new Split(join, 1, MERGED_SHARE * (lookups.size() - 1)));
     }
 
     /** Whether an equality ties it to an instance that it does not hang on. Without it, those two might be a product. */
@@ -415,25 +365,28 @@ final class JoinOrder {
     private Set<Atom> tables(Atom atom) {
         Set<Atom> found = tables.get(atom.id());
         if (found == null) {
-            List<Rows> inputs = switch (atom) {
-                case Atom.Table _, Atom.Self _ -> List.of();
-                case Atom.Group group -> List.of(group.input());
-                case Atom.Union union ->
-                    union.branches().stream().map(Atom.Union.Branch::rows).toList();
-                case Atom.Ranked ranked -> List.of(ranked.input());
-                case Atom.Attachment attachment -> List.of(attachment.right());
-                case Atom.Full full -> List.of(full.left(), full.right());
-                case Atom.Sealed sealed -> List.of(sealed.input());
-            };
             found = atom instanceof Atom.Table
                     ? Set.of(atom)
-                    : inputs.stream()
+                    : inputsOf(atom).stream()
                             .flatMap(input -> input.instances().stream())
                             .flatMap(instance -> tables(instance.atom()).stream())
                             .collect(Collectors.toSet());
             tables.put(atom.id(), found);
         }
         return found;
+    }
+
+    static List<Rows> inputsOf(Atom atom) {
+        return switch (atom) {
+            case Atom.Table _, Atom.Self _ -> List.of();
+            case Atom.Group group -> List.of(group.input());
+            case Atom.Union union ->
+                union.branches().stream().map(Atom.Union.Branch::rows).toList();
+            case Atom.Ranked ranked -> List.of(ranked.input());
+            case Atom.Attachment attachment -> List.of(attachment.right());
+            case Atom.Full full -> List.of(full.left(), full.right());
+            case Atom.Sealed sealed -> List.of(sealed.input());
+        };
     }
 
     private Set<Instance> reach(Set<Instance> instances) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -55,10 +56,17 @@ final class LayoutSearch {
     private final Hindsight hindsight;
     private final LiveIndexes live;
     private final Function<Rows, JoinOrder> orders;
+    private final Predicate<Rows> needsIndexes;
     /** So that the parts which candidates have in common are searched once. */
     private final Map<Identity, Double> joinCosts = new HashMap<>();
 
-    LayoutSearch(SharedDesigns shared, Hindsight hindsight, LiveIndexes live, Function<Rows, JoinOrder> orders) {
+    LayoutSearch(
+            SharedDesigns shared,
+            Hindsight hindsight,
+            LiveIndexes live,
+            Function<Rows, JoinOrder> orders,
+            Predicate<Rows> needsIndexes) {
+        this.needsIndexes = needsIndexes;
         this.shared = shared;
         this.hindsight = hindsight;
         this.live = live;
@@ -119,11 +127,7 @@ final class LayoutSearch {
                 return choices.getLast();
             }
         }
-        JoinChoice best = Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
-        List<Split> merged = orders.apply(rows).mergedLookups().stream()
-                .filter(split -> live.allowsMerging(split.join()))
-                .toList();
-        return better(best, merged, columns, request -> index(request).cost());
+        return Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
     }
 
     private IndexChoice index(IndexRequest request, ToDoubleFunction<Price> costUnlessLive) {
@@ -170,7 +174,7 @@ final class LayoutSearch {
     }
 
     private double costOfJoining(IndexRequest request) {
-        if (!JoinOrder.isJoin(request.rows())) {
+        if (!needsIndexes.test(request.rows())) {
             return 0;
         }
         Double cost = joinCosts.get(request.rows().id());

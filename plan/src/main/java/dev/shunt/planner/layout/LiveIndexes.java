@@ -84,11 +84,6 @@ record LiveIndexes(Precedent precedent, String view, ViewChange change) {
                 : Price.NEW.share;
     }
 
-    /** A patch can look beneath a lookup that comes last, but not into merged ones. So those stay as they are. */
-    boolean allowsMerging(BinaryJoin merged) {
-        return change != ViewChange.ROWS || costOfDeparting(merged) < Price.NEW.share;
-    }
-
     /** Whether the view depends on a live join that has such a side. */
     boolean wasJoined(Likeness side) {
         return precedent.joinsBehind(view).stream()

@@ -3,6 +3,7 @@ package dev.shunt.planner.layout;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.wiring.ForeignKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,4 +26,14 @@ public interface Precedent {
     boolean serves(StoreId store, String view);
 
     boolean hasIndexes();
+
+    boolean hasDemand(ForeignKey key);
+
+    /** Whether lookups are made from an index of the host's rows by that key. */
+    boolean isMovedTo(ForeignKey key);
+
+    /** Whether a live ranking is this one, or differs only in what a patch can change. */
+    boolean hasRankingLike(Identity ranking);
+
+    boolean holds(Identity rows);
 }

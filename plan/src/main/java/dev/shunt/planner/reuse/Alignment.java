@@ -1,12 +1,8 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.algebra.JoinKind;
-import dev.shunt.dataflow.Store;
-import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expressions;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
-import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +90,7 @@ final class Alignment {
                                 restated.removed().stream().noneMatch(dropped -> matchesAny(after, dropped)))
                         .ifPresent(restated -> {
                             beneath.addAll(restated.main());
-                            withoutIndex(restated.main().getFirst())
+                            JoinLaws.withoutIndex(restated.main().getFirst(), reuse)
                                     .ifPresent(inlined -> beneath.addAll(inlined.main()));
                         });
             }
@@ -143,7 +139,10 @@ final class Alignment {
 
     private List<Supplier<Optional<Restatement>>> steps(Edge edge, List<Edge> models) {
         if (!(edge.input() instanceof Input.Join join)) {
-            return List.of(() -> withoutIndex(edge));
+            // Lookups that cannot be made beneath an index are first taken out, as a join is.
+            return List.of(
+                    () -> JoinLaws.withoutIndex(edge, reuse),
+                    () -> edge.input().lookups().isEmpty() ? Optional.empty() : JoinLaws.withoutLookups(edge));
         }
         var steps = new ArrayList<Supplier<Optional<Restatement>>>();
         for (Edge model : models) {
@@ -186,25 +185,6 @@ final class Alignment {
         int side = reuse.original(join.left()).equals(reuse.original(model.left())) ? Port.RIGHT : Port.LEFT;
         return new SideExchange(reuse, edge, join, side)
                 .to(reuse.original(model.stores().get(side)), this, view);
-    }
-
-    /** An index holds just what it is fed, so a scan of it is the sum of its edges. */
-    private Optional<Restatement> withoutIndex(Edge edge) {
-        if (!(edge.input() instanceof Input.Scan scan)
-                || !(reuse.circuit().store(scan.store()) instanceof Store.Index)
-                || !edge.copies().equals(Expression.ONE)) {
-            return Optional.empty();
-        }
-        var inlined = new ArrayList<Edge>();
-        for (Edge input : reuse.circuit().edgesInto(Part.whole(scan.store()))) {
-            Edge over = edge.map(
-                    id -> id,
-                    each -> Port.substitute(
-                            each, Port.LEFT, (port, _) -> input.columns().get(port.column())));
-            Expression filter = Expressions.and(List.of(input.filter(), over.filter()));
-            inlined.add(new Edge(input.input(), filter, over.columns(), input.copies()));
-        }
-        return Optional.of(Restatement.of(inlined));
     }
 
     private boolean matchesAny(List<Edge> models, Edge edge) {

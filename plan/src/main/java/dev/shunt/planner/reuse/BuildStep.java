@@ -30,6 +30,8 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         WIDEN,
         /** It is an index of rows that other state already holds. */
         INDEX,
+        /** It is a copy of rows beside those that look them up, or the demand or referrers for one. */
+        COPY,
         /** It holds the rows that fail. */
         CHECK,
         /** The same, as a fork of a live check that tests the rows which differ. */

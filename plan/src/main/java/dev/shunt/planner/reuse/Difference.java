@@ -1,17 +1,23 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.LookupTree;
+import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One new edge minus an old one that reads the same stores, or what they are forks of.
@@ -21,17 +27,24 @@ import java.util.Optional;
  */
 record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
     /** Unproven if they are not alike enough for few rows to differ. They must {@linkplain #readSameStores read the same stores}. */
-    static Proof<Difference> between(Edge old, Edge edge, int changeable, ReuseState reuse) {
+    static Proof<Difference> between(Edge live, Edge wanted, int changeable, ReuseState reuse) {
+        EdgePair pair = EdgePair.of(live, wanted, reuse);
+        Edge old = pair.old();
+        Edge edge = pair.next();
         if (!old.copies().equals(edge.copies())) {
             return new Proof.Unproven<>("its rows are repeated another number of times");
         }
-        Edge moved = old.withInput(edge.input().map(id -> id, _ -> condition(old)));
+        Edge moved = LookupTree.trimmed(old);
+        if (looksUpReplacement(moved, wanted, reuse)) {
+            return new Proof.Unproven<>(Patch.OTHER_INPUTS);
+        }
         var changes = new ArrayList<Expression>();
         for (int i = 0; i < edge.columns().size(); i++) {
             Expression before = old.columns().get(i);
             Expression after = edge.columns().get(i);
             if (!before.equals(after)) {
-                if (i >= changeable || !new Resemblance(edge, reuse).holds(before, after)) {
+                boolean onlyRematched = unguarded(before, edge).equals(unguarded(after, edge));
+                if (!onlyRematched && (i >= changeable || !new Resemblance(edge, reuse).holds(before, after))) {
                     return new Proof.Unproven<>(
                             "a key or a stored column has a new formula, which would move nearly every row");
                 }
@@ -41,13 +54,18 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         if (!reuse.canRead(moved)) {
             return new Proof.Unproven<>("it read an aggregate that is replaced above it");
         }
-        if (!old.filter().equals(edge.filter()) && Prover.disjoint(old.filter(), edge.filter())) {
+        if (!old.filter().equals(edge.filter())
+                && (Prover.disjoint(old.filter(), edge.filter())
+                        || refutes(old.filter(), edge.filter())
+                        || refutes(edge.filter(), old.filter()))) {
             return new Proof.Unproven<>("its new filter keeps none of the old rows");
         }
-        int distance =
-                changes.size() + distance(old.filter(), edge.filter()) + distance(condition(old), condition(edge));
+        int distance = Patch.JOIN_DISTANCE * pair.lookupsApart()
+                + changes.size()
+                + distance(old.filter(), edge.filter())
+                + distance(condition(old), condition(edge));
         if (Prover.equivalent(condition(old), condition(edge))) {
-            return new Proof.Proven<>(new Difference(old, moved, rowByRow(moved, edge, changes), distance));
+            return new Proof.Proven<>(new Difference(live, moved, rowByRow(old, edge, changes), distance));
         }
         if (!changes.isEmpty()) {
             return new Proof.Unproven<>("a join's condition changes in the same edit as a column");
@@ -59,17 +77,72 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         Edge refiltered = edge.withInput(moved.input());
         var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
         corrections.addAll(rematched(refiltered, edge));
-        return new Proof.Proven<>(new Difference(old, moved, corrections, distance));
+        return new Proof.Proven<>(new Difference(live, moved, corrections, distance));
     }
 
     boolean isEmpty() {
         return corrections.isEmpty() && moved.equals(old);
     }
 
+    /** Lookups do not count, as each edge can be given those of the other. */
     static boolean readSameStores(Edge old, Edge edge, ReuseState reuse) {
+        if (old.input().root().isPresent()) {
+            return old.input()
+                    .root()
+                    .map(reuse::original)
+                    .equals(edge.input().root().map(reuse::original));
+        }
         return edge.input()
                 .map(reuse::original, _ -> Expression.TRUE)
                 .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
+    }
+
+    /** Whether groups are built anew in place of some that the old edge looks up. Any row may then differ. */
+    private static boolean looksUpReplacement(Edge old, Edge edge, ReuseState reuse) {
+        List<StoreId> now = edge.input().stores();
+        Set<String> losing = old.input().stores().stream()
+                .filter(store -> !now.contains(store))
+                .flatMap(store -> Stream.ofNullable(reuse.labels().get(store)))
+                .filter(label -> label.grouped().isPresent())
+                .map(Label::view)
+                .collect(Collectors.toSet());
+        return !losing.isEmpty()
+                && now.stream()
+                        .flatMap(store -> Stream.ofNullable(
+                                reuse.steps().get(Part.first(reuse.circuit().store(store)))))
+                        .anyMatch(step -> step.method() == BuildStep.Method.BUILD && losing.contains(step.view()));
+    }
+
+    /** Whether the first filter says that a part of the second fails, as an anti join does of a semi join. */
+    private static boolean refutes(Expression filter, Expression other) {
+        return Expressions.conjuncts(filter).stream()
+                .anyMatch(conjunct -> conjunct instanceof Expression.Call not
+                        && not.function() == Function.NOT
+                        && not.argument(0) instanceof Expression.Call test
+                        && test.function() == Function.COALESCE
+                        && conjunct.equals(fails(test.argument(0)))
+                        && without(test.argument(0), other).isEmpty());
+    }
+
+    /** Without the tests by which a left join hides a row that it has looked up. Those decide a match, and are no new formula. */
+    private static Expression unguarded(Expression value, Edge edge) {
+        if (!(value instanceof Expression.Call call) || edge.input().lookups().isEmpty()) {
+            return value;
+        }
+        boolean isGuard = call.function() == Function.CASE
+                && call.arguments().size() == 3
+                && call.argument(2) instanceof Expression.Constant otherwise
+                && otherwise.value() == null
+                && call.argument(1) instanceof Expression.Column column
+                && Port.at(column.index()).side() != Port.LEFT;
+        return isGuard
+                ? call.argument(1)
+                : new Expression.Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> unguarded(argument, edge))
+                                .toList(),
+                        call.type());
     }
 
     private static List<Edge> rowByRow(Edge old, Edge edge, List<Expression> changes) {
@@ -85,7 +158,8 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         failing(edge.filter(), other.filter()).ifPresent(reasons::add);
         return reasons.isEmpty()
                 ? Optional.empty()
-                : Optional.of(edge.withFilter(Expressions.and(List.of(edge.filter(), Expressions.or(reasons)))));
+                : Optional.of(LookupTree.trimmed(
+                        edge.withFilter(Expressions.and(List.of(edge.filter(), Expressions.or(reasons))))));
     }
 
     /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */
@@ -147,7 +221,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
                 .withFilter(Expressions.and(List.of(pairs, settled.filter()))));
     }
 
-    private static Expression condition(Edge edge) {
+    static Expression condition(Edge edge) {
         return edge.input() instanceof Input.Join join ? join.condition() : Expression.TRUE;
     }
 

@@ -132,7 +132,7 @@ final class GroupAssembly {
 
     PlacedStore create(boolean mayRollUp) {
         var id = new StoreId(reuse.nextNumber());
-        Method otherwise = Method.BUILD;
+        Method otherwise = design.standsForIndex() ? Method.INDEX : Method.BUILD;
         for (int i = 0; i < columns.size(); i++) {
             if (!(mayRollUp && addPatchedRollUp(id, i))) {
                 add(id, i, otherwise, mayRollUp);
@@ -196,13 +196,16 @@ final class GroupAssembly {
     }
 
     private PlacedStore finish(Store.Groups store) {
+        Label live = reuse.live().labels().get(store.id());
         reuse.put(
                 store,
                 new Label(
                         store.id(),
                         design.id(),
                         design.view(),
-                        Optional.of(Label.grouped(design.input())),
+                        Optional.of(Label.grouped(design.input()))
+                                .filter(_ -> !design.standsForIndex()
+                                        || (live != null && live.grouped().isPresent())),
                         Optional.empty(),
                         List.copyOf(contents)));
         IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());

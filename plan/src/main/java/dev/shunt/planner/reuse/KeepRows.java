@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -34,9 +35,16 @@ final class KeepRows implements ReuseRule<WantedRows> {
                             : label.find(column.id()).orElseThrow());
         }
         Store.Derived store = wanted.reuse().live().store(label);
-        wanted.arranged(store, positions, (old, edge) -> old.input().equals(edge.input()))
+        wanted.arranged(store, positions, KeepRows::readsNoMore)
                 .ifPresent(preferred -> wanted.reuse().keep(Part.whole(store.id()), preferred));
         wanted.reuse().put(store, wanted.label(store.id(), positions).withColumns(label.columns()));
         return new PlacedStore(store.id(), positions);
+    }
+
+    private static boolean readsNoMore(Edge old, Edge edge) {
+        return old.input().root().isEmpty()
+                ? old.input().equals(edge.input())
+                : old.input().root().equals(edge.input().root())
+                        && old.input().stores().containsAll(edge.input().stores());
     }
 }

@@ -15,7 +15,7 @@ import java.util.Set;
  * What a store holds, by which a later plan knows it.
  *
  * @param view the first view that needs it
- * @param grouped for groups, the rows that they group
+ * @param grouped for groups, the rows that they group, unless they only tell a join which keys there are
  * @param indexed for an index, the rows that it holds
  */
 public record Label(

@@ -15,26 +15,35 @@ import dev.shunt.planner.layout.Precedent;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.StoredCopies;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The live stores, to be searched. */
 public final class LiveState implements Precedent {
     private final Catalog catalog;
+    private final StoredCopies copies;
+    /** Without copies, demand and referrers. */
     private final Circuit circuit;
+
+    private final Set<Part> storedInUse;
+    private final Map<StoreId, Label> labelsOfCopies = new HashMap<>();
     /** The others are retained from the version before. */
     private final Set<Part> inUse;
 
@@ -42,15 +51,25 @@ public final class LiveState implements Precedent {
     private final Map<Identity, List<Label>> byIdentity = new HashMap<>();
     private final Map<Identity, List<Label>> byGroupedRows = new HashMap<>();
     private final Map<Long, List<Label>> indexesByOutline = new HashMap<>();
+    private final Set<Long> rankingOutlines = new HashSet<>();
     private final Map<String, Set<LiveJoin>> joinsBehindViews = new HashMap<>();
     private final Map<List<StoreId>, List<Store.Derived>> byInput = new HashMap<>();
     private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
+    private final IdentityHashMap<Catalog.Readable, List<Edge>> edgesOfViews = new IdentityHashMap<>();
+
+    private Set<StoreId> rootsOfLookups;
 
     public LiveState(Catalog catalog, Dataflow dataflow, List<Label> all) {
         this.catalog = catalog;
-        this.circuit = Lifting.lift(dataflow);
+        this.copies = new StoredCopies(Lifting.lift(dataflow));
+        this.circuit = copies.withoutCopies();
+        this.storedInUse = storedBehind(_ -> true);
         this.inUse = partsBehind(catalog.relations().values());
         for (Label label : all) {
+            if (copies.has(label.store())) {
+                labelsOfCopies.put(label.store(), label);
+                continue;
+            }
             labels.put(label.store(), label);
             byIdentity.computeIfAbsent(label.id(), _ -> new ArrayList<>()).add(label);
             label.grouped()
@@ -62,8 +81,11 @@ public final class LiveState implements Precedent {
                             .computeIfAbsent(rows.likeness().outline(), _ -> new ArrayList<>())
                             .add(label));
             Store.Derived store = store(label);
+            if (store instanceof Store.Ranking) {
+                rankingOutlines.add(label.id().outline());
+            }
             circuit.edgesInto(Part.first(store)).stream()
-                    .map(edge -> edge.input().stores())
+                    .map(edge -> edge.input().storesOfRows())
                     .distinct()
                     .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>())
                             .add(store));
@@ -97,7 +119,7 @@ public final class LiveState implements Precedent {
             List<Catalog.Readable> readables =
                     Stream.ofNullable(catalog.relations().get(view)).toList();
             return Stream.concat(
-                            readables.stream().flatMap(readable -> Lifting.lift(readable.flows(), circuit).stream()),
+                            readables.stream().flatMap(readable -> edgesOf(readable).stream()),
                             partsBehind(readables).stream().flatMap(part -> circuit.edgesInto(part).stream()))
                     .map(Edge::input)
                     .filter(Input.Join.class::isInstance)
@@ -112,6 +134,42 @@ public final class LiveState implements Precedent {
         return !indexesByOutline.isEmpty();
     }
 
+    @Override
+    public boolean hasRankingLike(Identity ranking) {
+        return rankingOutlines.contains(ranking.outline());
+    }
+
+    @Override
+    public boolean holds(Identity rows) {
+        return byIdentity.containsKey(rows);
+    }
+
+    @Override
+    public boolean hasDemand(ForeignKey key) {
+        return !copies.demandsOf(key).isEmpty();
+    }
+
+    @Override
+    public boolean isMovedTo(ForeignKey key) {
+        if (rootsOfLookups == null) {
+            rootsOfLookups = Stream.concat(
+                            catalog.relations().values().stream().map(this::edgesOf),
+                            inUse.stream().map(circuit::edgesInto))
+                    .flatMap(List::stream)
+                    .flatMap(edge ->
+                            edge.input() instanceof Input.Lookups lookups ? Stream.of(lookups.rows()) : Stream.empty())
+                    .collect(Collectors.toSet());
+        }
+        return fedBy(List.of(key.host())).stream()
+                .filter(store -> store instanceof Store.Index && rootsOfLookups.contains(store.id()))
+                .anyMatch(index -> key.equals(new ForeignKey(
+                        key.host(),
+                        circuit.edgesInto(Part.first(index))
+                                .getFirst()
+                                .columns()
+                                .subList(0, index.keyColumns().size()))));
+    }
+
     public List<Label> labelsInUse() {
         return labels.values().stream()
                 .flatMap(label -> label.within(inUse, store(label)).stream())
@@ -120,7 +178,41 @@ public final class LiveState implements Precedent {
 
     /** How the live view of that name is read. */
     public List<Edge> edgesOf(String view) {
-        return Lifting.lift(catalog.relations().get(view).flows(), circuit);
+        return edgesOf(catalog.relations().get(view));
+    }
+
+    private List<Edge> edgesOf(Catalog.Readable readable) {
+        return edgesOfViews.computeIfAbsent(readable, _ -> copies.withoutCopies(readable.flows()));
+    }
+
+    StoredCopies copies() {
+        return copies;
+    }
+
+    Optional<Label> labelOfCopy(StoreId store) {
+        return Optional.ofNullable(labelsOfCopies.get(store));
+    }
+
+    /** The stores that a read of the live view of that name looks at, if there is one. */
+    Set<StoreId> readBy(String view) {
+        return Stream.ofNullable(catalog.relations().get(view))
+                .flatMap(Catalog.Readable::stores)
+                .collect(Collectors.toSet());
+    }
+
+    /** As {@link #inUse}, with the copies, and all that they are fed from. */
+    Set<Part> storedInUse() {
+        return storedInUse;
+    }
+
+    Set<Part> storedBehind(Predicate<String> views) {
+        var roots = new HashSet<Part>();
+        catalog.relations().forEach((view, readable) -> {
+            if (views.test(view)) {
+                roots.addAll(Pruning.readBy(readable, copies.stored()));
+            }
+        });
+        return copies.stored().upstreamOf(roots);
     }
 
     Set<Part> inUse() {
@@ -212,7 +304,7 @@ public final class LiveState implements Precedent {
     private Set<Part> partsBehind(Collection<Catalog.Readable> readables) {
         var roots = new HashSet<Part>();
         for (Catalog.Readable readable : readables) {
-            roots.addAll(circuit.readBy(Lifting.lift(readable.flows(), circuit)));
+            roots.addAll(circuit.readBy(edgesOf(readable)));
             readable.checks().forEach(check -> roots.add(Part.whole(check)));
         }
         return circuit.upstreamOf(roots);

@@ -1,6 +1,7 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
     private static final int EDGE_DISTANCE = 100;
 
     /** Rows that a join must find cost more than those that a changed conjunct passes. */
-    private static final int JOIN_DISTANCE = 10;
+    static final int JOIN_DISTANCE = 10;
 
     /**
      * Unproven if no edge is kept, as then building anew is cheaper.
@@ -39,8 +40,21 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
             return new Proof.Unproven<>("patches are ruled out");
         }
         Alignment.Sides aligned = Alignment.of(before, after, reuse, view);
-        return paired(aligned.before().main(), aligned.after().main(), changeable, reuse)
+        Proof<Patch> proof = paired(aligned.before().main(), aligned.after().main(), changeable, reuse)
                 .map(patch -> patch.unaligned(before, aligned, reuse));
+        return proof instanceof Proof.Proven<Patch>(Patch patch) && !patch.findsCopiesAtOnce(before, reuse)
+                ? new Proof.Unproven<>(OTHER_INPUTS)
+                : proof;
+    }
+
+    /** An edge without a fill must give its rows from the start, which it would not through a copy that is yet to be built. */
+    private boolean findsCopiesAtOnce(List<Edge> live, ReuseState reuse) {
+        return edges.stream()
+                .filter(edge -> !edge.fill()
+                        && edge.input() instanceof Input.Lookups lookups
+                        && reuse.owesRows(lookups.rows())
+                        && !live.contains(edge))
+                .allMatch(edge -> CopyPlacer.needsNothingNew(edge, reuse::original, reuse));
     }
 
     /**

@@ -2,7 +2,9 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.reuse.WantedGroups.Match;
+import dev.shunt.planner.wiring.Part;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Forks live groups, and gives the fork the rows that differ. If none do, it takes the live groups over.
@@ -17,7 +19,10 @@ final class PatchGroups implements ReuseRule<WantedGroups> {
                         wanted.edges().getFirst(),
                         wanted.reuse(),
                         store -> matchOf((Store.Groups) store, wanted),
-                        Match.NEAREST_FIRST)
+                        Match.NEAREST_FIRST
+                                .thenComparingLong(match -> aggregatesLacked(match.store(), wanted))
+                                .thenComparing(
+                                        match -> !wanted.reuse().live().inUse().contains(Part.first(match.store()))))
                 .map(nearest -> () -> place(wanted, nearest));
     }
 
@@ -31,10 +36,31 @@ final class PatchGroups implements ReuseRule<WantedGroups> {
         return wanted.match(store, store.accumulators().getFirst(), 0);
     }
 
+    /** Groups that differ only in what they look up count the same rows. */
+    private static long aggregatesLacked(Store.Groups store, WantedGroups wanted) {
+        var live = new Predecessor(store, wanted.reuse().live().labels().get(store.id()));
+        return wanted.design().columns().stream()
+                .filter(column -> store.accumulators().stream().noneMatch(each -> live.holds(each, column.cell())))
+                .count();
+    }
+
+    /** Whether a live accumulator needs only the changes of a fork that it looks up, though the count of rows does not read that. */
+    private static boolean followsFork(Store.Groups store, int column, WantedGroups wanted) {
+        return wanted.edges().get(column).stream()
+                        .flatMap(edge -> edge.input().lookups().stream())
+                        .anyMatch(lookup ->
+                                !wanted.reuse().original(lookup.store()).equals(lookup.store()))
+                && store.accumulators().stream()
+                        .filter(each -> wanted.reuse().live().inUse().contains(new Part(store.id(), each.id())))
+                        .anyMatch(each ->
+                                wanted.match(store, each, column).toOptional().isPresent());
+    }
+
     private static PlacedStore place(WantedGroups wanted, Match nearest) {
         ReuseState reuse = wanted.reuse();
         Store.Groups store = nearest.store();
         boolean inPlace = nearest.patch().isEmpty()
+                && IntStream.range(1, wanted.edges().size()).noneMatch(column -> followsFork(store, column, wanted))
                 && wanted.edges().stream().noneMatch(column -> reuse.comesAfter(column, store.id()))
                 && reuse.claim(store.id());
         var assembly = new GroupAssembly(wanted);

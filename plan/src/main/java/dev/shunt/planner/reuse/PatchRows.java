@@ -68,7 +68,8 @@ final class PatchRows implements ReuseRule<WantedRows> {
         List<Optional<List<Integer>>> pairings = tellingOf(aligned.after().main())
                 .flatMap(edge -> aligned.before().main().stream()
                         .filter(old -> Difference.readSameStores(old, edge, reuse))
-                        .map(old -> positions(wanted, old, edge)))
+                        .map(old -> EdgePair.of(old, edge, reuse))
+                        .map(pair -> positions(wanted, pair.old(), pair.next())))
                 .distinct()
                 .toList();
         return Proof.least(

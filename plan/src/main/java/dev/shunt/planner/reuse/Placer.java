@@ -7,6 +7,7 @@ import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import java.util.Collection;
@@ -59,12 +60,14 @@ public final class Placer {
         return edges.stream()
                 .map(edge -> edge.map(
                         this::bind, expression -> Port.move(expression, port -> bind(edge.storeAt(port), port))))
+                .map(LookupTree::trimmed)
                 .toList();
     }
 
     /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
-    public Transition transition(List<Edge> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
-        return new Transition(reuse, readers, checks, edited, retain);
+    public Transition transition(
+            Map<String, List<Edge>> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
+        return new Transition(reuse, readers, checks, edited, refreshed, retain);
     }
 
     private Port bind(StoreId store, Port port) {

@@ -74,10 +74,13 @@ public final class Pruning {
 
     private static Set<Part> readBy(Catalog catalog, Circuit circuit) {
         var parts = new HashSet<Part>();
-        for (Catalog.Readable readable : catalog.relations().values()) {
-            parts.addAll(circuit.readBy(Lifting.lift(readable.flows(), circuit)));
-            readable.checks().forEach(check -> parts.add(Part.whole(check)));
-        }
+        catalog.relations().values().forEach(readable -> parts.addAll(readBy(readable, circuit)));
+        return parts;
+    }
+
+    static Set<Part> readBy(Catalog.Readable readable, Circuit circuit) {
+        Set<Part> parts = circuit.readBy(Lifting.lift(readable.flows(), circuit));
+        readable.checks().forEach(check -> parts.add(Part.whole(check)));
         return parts;
     }
 }

@@ -139,12 +139,23 @@ final class ReuseState {
             return List.of();
         }
         return edges.stream()
-                .map(edge -> edge.input().stores().stream().map(this::original).toList())
+                .map(edge ->
+                        edge.input().storesOfRows().stream().map(this::original).toList())
                 .distinct()
                 .flatMap(input -> live.fedBy(input).stream())
                 .filter(store -> Stores.sameShape(store, design.shape()))
-                .filter(store -> !isClaimed(store.id()) || live.serves(store.id(), design.view()))
+                .filter(store -> live.serves(store.id(), design.view())
+                        || (!isClaimed(store.id()) && hasLookupsOf(edges, store)))
                 .toList();
+    }
+
+    /** Many stores have one root, and only count the same rows. */
+    private boolean hasLookupsOf(List<Edge> edges, Store store) {
+        return circuit.edgesInto(Part.first(store)).stream()
+                .anyMatch(old -> old.input().root().isEmpty()
+                        || edges.stream()
+                                .anyMatch(edge -> Difference.readSameStores(old, edge, this)
+                                        && EdgePair.of(old, edge, this).lookupsApart() == 0));
     }
 
     /** Records why no cheaper rule gave the store. */
@@ -173,6 +184,7 @@ final class ReuseState {
                 switch (edge.input()) {
                     case Input.Unit _, Input.FedValues _ -> true;
                     case Input.Scan scan -> owesRows(scan.store());
+                    case Input.Lookups lookups -> owesRows(lookups.rows());
                     case Input.Join join ->
                         switch (join.kind()) {
                             case INNER, SEMI -> owesRows(join.left()) && owesRows(join.right());
@@ -221,7 +233,7 @@ final class ReuseState {
         return live.circuit().has(original(store));
     }
 
-    private boolean owesRows(StoreId store) {
+    boolean owesRows(StoreId store) {
         return startsWithRows(store) || filling.contains(store);
     }
 }

@@ -16,6 +16,7 @@ import dev.shunt.planner.layout.StoredColumns;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Lists;
@@ -115,7 +116,7 @@ final class RollUp {
                                     (port, _) -> old.columns().get(port.column()))));
         }
         columns.add(old.columns().getLast());
-        return old.withColumns(List.copyOf(columns));
+        return LookupTree.trimmed(old.withColumns(List.copyOf(columns)));
     }
 
     /** If the cell is to be fed by live groups anyway, only groups that are made from those are fewer. */

@@ -5,10 +5,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
@@ -56,13 +56,21 @@ record SideExchange(ReuseState reuse, Edge edge, Input.Join join, int side) {
                 .search(input, models, _ -> true)
                 .filter(found -> found.main().size() == 1 && found.added().isEmpty())
                 .flatMap(found -> Difference.readSameStores(scan, found.main().getFirst(), reuse)
-                        ? Optional.of(new Superset(found.main().getFirst(), found.removed()))
+                        ? JoinLaws.withoutLookups(found.main().getFirst())
+                                .map(found::then)
+                                .map(plain -> new Superset(plain.main().getFirst(), plain.removed()))
                         : alongside(found, target, targetInput.orElseThrow()))
                 .filter(superset -> superset.scan.copies().equals(Expression.ONE));
     }
 
-    private static Optional<Superset> alongside(Restatement found, StoreId target, Edge targetInput) {
-        Edge input = found.main().getFirst();
+    private static Optional<Superset> alongside(Restatement found, StoreId target, Edge intoTarget) {
+        List<Edge> both = List.of(found.main().getFirst(), intoTarget);
+        if (intoTarget.input().root().isPresent()
+                && intoTarget.input().root().equals(both.getFirst().input().root())) {
+            both = LookupTree.united(both);
+        }
+        Edge input = both.getFirst();
+        Edge targetInput = both.getLast();
         if (!input.input().equals(targetInput.input())
                 || !input.copies().equals(targetInput.copies())
                 || !Prover.implies(input.filter(), targetInput.filter())) {
@@ -151,20 +159,8 @@ record SideExchange(ReuseState reuse, Edge edge, Input.Join join, int side) {
         return Port.within(expression).stream()
                 .filter(port -> port.side() == side && port.column() != Port.EXTRA)
                 .map(port -> scan.columns().get(port.column()))
-                .allMatch(column -> !Restatement.LOST.equals(column) && (isAdditive() || isNullWithoutRow(column)));
-    }
-
-    private static boolean isNullWithoutRow(Expression column) {
-        if (!(column instanceof Expression.Call call)) {
-            return column instanceof Expression.Column
-                    || (column instanceof Expression.Constant constant && constant.value() == null);
-        }
-        return call.function() == Function.CASE
-                ? call.arguments().size() == 3
-                        && isNullWithoutRow(call.argument(1))
-                        && isNullWithoutRow(call.argument(2))
-                : call.function().propagatesNull()
-                        && call.arguments().stream().anyMatch(SideExchange::isNullWithoutRow);
+                .allMatch(
+                        column -> !Restatement.LOST.equals(column) && (isAdditive() || Port.isNullWithoutRow(column)));
     }
 
     private Expression onSide(Expression overScan) {

@@ -8,18 +8,23 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Copy;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.RankLimits;
+import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.planner.wiring.Stores;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,42 +46,145 @@ public final class Transition {
 
     private final List<BuildStep> steps;
     private final Lowering after;
-    private final Circuit lifted;
+    /** After the swap, without copies. */
+    private final Circuit next;
+
+    private final Map<String, List<Edge>> readers;
+    private final Map<String, List<Edge>> routedReaders = new HashMap<>();
+    /** For each copy, demand and referrers, the first view that needs it. */
+    private final Map<StoreId, String> viewsOfCopies = new HashMap<>();
+
+    private final Set<String> edited;
+    private final StoredCopies lifted;
     private final Dataflow during;
 
-    Transition(ReuseState reuse, List<Edge> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
+    /** {@code readers} has each table and view after those that it reads. */
+    Transition(
+            ReuseState reuse,
+            Map<String, List<Edge>> readers,
+            Collection<StoreId> checks,
+            Set<String> edited,
+            Set<String> refreshed,
+            boolean retain) {
         this.reuse = reuse;
-        Set<Part> roots = reuse.circuit().readBy(readers);
-        checks.forEach(check -> roots.add(Part.whole(check)));
-        var limits = new RankLimits();
-
+        this.readers = readers;
+        this.edited = edited;
+        LiveState live = reuse.live();
+        Set<Part> roots = rootsOf(readers, checks, reuse.circuit());
         Set<Part> needed = reuse.circuit().upstreamOf(roots);
         Circuit rewired = reconnected(needed, Set.of());
         Set<Part> spared = rewiredInVain(rewired, roots, edited);
-        Circuit next = spared.isEmpty() ? rewired : reconnected(needed, spared);
-        used = next.upstreamOf(roots);
-        roots.addAll(retain ? reuse.live().inUse() : Set.of());
-        kept = next.upstreamOf(roots);
-        putUsedFirst(next);
-        limits.admit(readers);
-        kept.forEach(part -> limits.admit(next.edgesInto(part)));
-        limits.applyTo(next);
-        after = new Lowering(next, kept, reuse::nextNumber);
-        lifted = Lifting.lift(after.dataflow());
+        next = spared.isEmpty() ? rewired : reconnected(needed, spared);
 
-        Circuit meanwhile = reuse.circuit().copy();
-        reuse.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
+        Set<StoreId> distrusted = neededOnlyBy(refreshed);
+        var replaced = new HashSet<Copy.Family>();
+        CopyPlacer copies;
+        RoutedCircuit routed;
+        Set<Part> reached;
+        int known;
+        do {
+            known = replaced.size();
+            copies = new CopyPlacer(reuse, distrusted, replaced);
+            routed = new RoutedCircuit(next, live, copies, false);
+            for (Map.Entry<String, List<Edge>> view : readers.entrySet()) {
+                Set<StoreId> accustomed = refreshed.contains(view.getKey()) ? Set.of() : live.readBy(view.getKey());
+                routedReaders.put(view.getKey(), routed.read(view.getValue(), accustomed));
+            }
+            reached = routed.upstreamOf(rootsOf(routedReaders, checks, routed.circuit()));
+        } while (replaced.size() > known);
+        copies.close();
+        used = reached;
+        kept = new HashSet<>(used);
+        kept.addAll(routed.upstreamOf(retain ? live.storedInUse() : Set.of()));
+        Circuit stored = routed.circuit();
+        putUsedFirst(stored);
+        var limits = new RankLimits();
+        readers.values().forEach(limits::admit);
+        kept.forEach(part -> limits.admit(stored.edgesInto(part)));
+        limits.applyTo(stored);
+        after = new Lowering(stored, kept, reuse::nextNumber);
+        lifted = new StoredCopies(Lifting.lift(after.dataflow()));
+
+        Circuit plain = reuse.circuit().copy();
+        reuse.steps().forEach((part, step) -> plain.connect(part, step.during()));
+        var meanwhile = new RoutedCircuit(plain, live, copies, true);
+        for (Part part : kept) {
+            copies.store(part.store()).ifPresent(meanwhile.circuit()::put);
+        }
         var wanted = new HashSet<>(kept);
-        reuse.live().circuit().stores().forEach(store -> wanted.addAll(Part.of(store)));
+        live.copies().stored().stores().forEach(store -> wanted.addAll(Part.of(store)));
         Set<Part> running = meanwhile.upstreamOf(wanted);
-        steps = reuse.steps().values().stream()
-                .filter(step -> running.contains(step.part()))
-                .toList();
-        makeForksWait(meanwhile);
-        reuse.live().circuit().stores().forEach(limits::admit);
+        steps = withCopies(
+                reuse.steps().values().stream()
+                        .filter(step -> running.contains(step.part()))
+                        .toList(),
+                stored,
+                meanwhile.circuit());
+        makeForksWait(meanwhile.circuit());
+        live.circuit().stores().forEach(limits::admit);
         steps.forEach(step -> limits.admit(step.during()));
-        limits.applyTo(meanwhile);
-        during = new Lowering(meanwhile, running, reuse::nextNumber).dataflow();
+        limits.applyTo(meanwhile.circuit());
+        during = new Lowering(meanwhile.circuit(), running, reuse::nextNumber).dataflow();
+    }
+
+    private static Set<Part> rootsOf(Map<String, List<Edge>> readers, Collection<StoreId> checks, Circuit circuit) {
+        Set<Part> roots =
+                circuit.readBy(readers.values().stream().flatMap(List::stream).toList());
+        checks.forEach(check -> roots.add(Part.whole(check)));
+        return roots;
+    }
+
+    private Set<StoreId> neededOnlyBy(Set<String> views) {
+        if (views.isEmpty()) {
+            return Set.of();
+        }
+        Set<StoreId> stores = reuse.live().copies().stored().stores().stream()
+                .map(Store::id)
+                .collect(Collectors.toCollection(HashSet::new));
+        reuse.live().storedBehind(view -> !views.contains(view)).forEach(part -> stores.remove(part.store()));
+        return stores;
+    }
+
+    /** Puts each copy, demand and referrers down to the first view that needs it, and adds a step for each that is not live. */
+    private List<BuildStep> withCopies(List<BuildStep> own, Circuit stored, Circuit meanwhile) {
+        var edges = new HashMap<String, List<Edge>>();
+        routedReaders.forEach((view, read) -> edges.put(view, new ArrayList<>(read)));
+        own.forEach(step -> edges.get(step.view()).addAll(meanwhile.edgesInto(step.part())));
+        String last =
+                List.copyOf(readers.keySet()).reversed().stream().findFirst().orElse("");
+        for (Part part : used) {
+            if (next.has(part) && reuse.labels().containsKey(part.store())) {
+                String view = reuse.steps().containsKey(part)
+                        ? reuse.steps().get(part).view()
+                        : reuse.labels().get(part.store()).view();
+                edges.getOrDefault(view, edges.get(last)).addAll(stored.edgesInto(part));
+            }
+        }
+        var all = new ArrayList<>(own);
+        // A copy that replaces another has readers that did not ask for it.
+        for (String view : readers.keySet().stream()
+                .sorted(Comparator.comparing(view -> reuse.live().hasView(view) && !edited.contains(view)))
+                .toList()) {
+            var open = new ArrayDeque<>(edges.get(view));
+            while (!open.isEmpty()) {
+                for (StoreId id : open.remove().input().stores()) {
+                    if (!next.has(id) && viewsOfCopies.putIfAbsent(id, view) == null) {
+                        var store = (Store.Derived) meanwhile.store(id);
+                        Part part = Part.first(store);
+                        open.addAll(meanwhile.edgesInto(part));
+                        open.addAll(kept.contains(part) ? stored.edgesInto(part) : List.of());
+                        if (!reuse.live().copies().has(id)) {
+                            all.add(new BuildStep(
+                                    part,
+                                    store.forkOf().isPresent() ? BuildStep.Method.PATCH : BuildStep.Method.COPY,
+                                    view,
+                                    meanwhile.edgesInto(part)));
+                        }
+                    }
+                }
+            }
+        }
+        return all;
     }
 
     /** The circuit after the swap, when forks stand alone. {@code needed} is what must exist whatever is rewired. */
@@ -85,6 +193,9 @@ public final class Transition {
         Circuit next = reuse.circuit().copy();
         reuse.rewirings().forEach((part, edges) -> {
             boolean available = next.readBy(edges).stream().allMatch(read -> live.has(read) || needed.contains(read));
+            available = available
+                    && (edges.equals(live.edgesInto(part))
+                            || edges.stream().allMatch(edge -> CopyPlacer.needsNothingNew(edge, id -> id, reuse)));
             boolean sameInputs = inputs(edges).equals(inputs(live.edgesInto(part)));
             if (available && !spared.contains(part) && (sameInputs || !next.dependsOn(edges, part.store()))) {
                 next.connect(part, edges);
@@ -141,7 +252,7 @@ public final class Transition {
         });
     }
 
-    /** Whether the store is live, or a fork of a live one. */
+    /** Whether the store is live, or a fork of a live one. Copies, demand and referrers do not count. */
     public boolean startsWithRows(StoreId store) {
         return reuse.startsWithRows(store);
     }
@@ -158,31 +269,35 @@ public final class Transition {
         return after.dataflow();
     }
 
-    /** A reader's edge, over the dataflow after the swap. */
-    public Flow flow(Edge reader) {
-        return after.flow(reader);
+    /** How a table or view is read after the swap. */
+    public List<Flow> flows(String name) {
+        return routedReaders.get(name).stream().map(after::flow).toList();
     }
 
     public List<BuildStep> steps() {
         return steps;
     }
 
-    /** Whether flows after the swap give just what the live flows do, from the same state. */
-    public boolean readAlike(List<Flow> before, List<Flow> now) {
-        return before.size() == now.size()
-                && Lifting.lift(before, reuse.live().circuit()).equals(Lifting.lift(now, lifted));
+    /** Whether a live view is computed after the swap from the same state, in the same way. */
+    public boolean readsAlike(String view) {
+        List<Edge> before = reuse.live().edgesOf(view);
+        return before.size() == readers.get(view).size() && before.equals(lifted.withoutCopies(flows(view)));
     }
 
-    /** Whether the readers still read each of these live stores, or a fork of it, if only through new indexes. */
-    public boolean stillReads(List<Flow> readers, List<StoreId> stores) {
+    /** Whether a live view still reads each store that its rows came from, or a fork of it, if only through new indexes. */
+    public boolean stillReads(String view) {
         var read = new HashSet<StoreId>();
-        readers.forEach(flow -> Lifting.storesOf(flow).forEach(store -> addSources(store, read)));
-        return read.containsAll(stores);
+        readers.get(view).forEach(edge -> edge.input().stores().forEach(store -> addSources(store, read)));
+        return reuse.live().edgesOf(view).stream()
+                .allMatch(edge -> edge.input().stores().stream()
+                        .allMatch(store -> read.contains(store)
+                                || (next.store(store) instanceof Store.Table
+                                        && !edge.input().storesOfRows().contains(store))));
     }
 
     private void addSources(StoreId store, Set<StoreId> found) {
-        if (found.add(reuse.original(store)) && !startsWithRows(store) && lifted.store(store) instanceof Store.Index) {
-            lifted.edgesInto(Part.whole(store))
+        if (found.add(reuse.original(store)) && !startsWithRows(store) && next.store(store) instanceof Store.Index) {
+            next.edgesInto(Part.whole(store))
                     .forEach(edge -> edge.input().stores().forEach(input -> addSources(input, found)));
         }
     }
@@ -197,7 +312,7 @@ public final class Transition {
     /** Why the stores of these steps could be neither patched nor rolled up. Groups and rankings say more about an edit than indexes do. */
     public List<String> premisesLackedBy(List<BuildStep> own) {
         List<Store> stores = own.stream()
-                .filter(step -> step.method() != BuildStep.Method.PATCH)
+                .filter(step -> step.method() != BuildStep.Method.PATCH && step.method() != BuildStep.Method.COPY)
                 .map(step -> reuse.circuit().store(step.part().store()))
                 .filter(store -> !(store instanceof Store.Check)
                         && !reuse.lackingFor(store.id()).isEmpty())
@@ -244,7 +359,24 @@ public final class Transition {
     public List<Label> labels() {
         return after().stores().stream()
                 .filter(Store.Derived.class::isInstance)
-                .flatMap(store -> reuse.labels().get(store.id()).within(kept, store).stream())
+                .flatMap(store -> labelOf(store.id()).within(kept, store).stream())
                 .toList();
+    }
+
+    /** That of a copy, demand or referrers says only whose it is. */
+    private Label labelOf(StoreId store) {
+        if (next.has(store)) {
+            return reuse.labels().get(store);
+        }
+        return reuse.live()
+                .labelOfCopy(store)
+                .filter(label -> !edited.contains(label.view()) || !viewsOfCopies.containsKey(store))
+                .orElseGet(() -> new Label(
+                        store,
+                        Identity.of("copy"),
+                        viewsOfCopies.getOrDefault(store, ""),
+                        Optional.empty(),
+                        Optional.empty(),
+                        List.of()));
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
@@ -35,12 +36,14 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
             return Optional.empty();
         }
         var arranged = new ArrayList<Edge>();
-        for (Edge edge : edges) {
-            var row = new ArrayList<>(old.columns());
+        for (Edge own : edges) {
+            EdgePair pair = hasUnread ? EdgePair.of(old, own, reuse) : new EdgePair(old, own, 0);
+            Edge edge = pair.next();
+            var row = new ArrayList<>(pair.old().columns());
             for (int i = 0; i < positions.size(); i++) {
                 row.set(positions.get(i), edge.columns().get(i));
             }
-            arranged.add(edge.withColumns(List.copyOf(row)));
+            arranged.add(LookupTree.trimmed(edge.withColumns(List.copyOf(row))));
         }
         return arranged.stream().allMatch(reuse::canRead) ? Optional.of(arranged) : Optional.empty();
     }

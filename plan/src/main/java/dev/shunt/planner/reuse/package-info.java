@@ -5,5 +5,7 @@
  * <p>A {@link Patch} compares edges row by row, so they must read the same stores. Where a join came or went, {@link
  * Alignment} first restates them until they do, by {@link JoinLaws} and {@link SideExchange}. Failing that, a {@link
  * Recomputation} still spares the readers.
+ *
+ * <p>The rules see lookups as if every store were on every shard. {@link CopyPlacer} then adds the copies that make it so.
  */
 package dev.shunt.planner.reuse;

@@ -48,8 +48,13 @@ public record Edge(Input input, Expression filter, List<Expression> columns, Exp
     }
 
     public Edge map(UnaryOperator<StoreId> stores, UnaryOperator<Expression> expressions) {
+        return over(input.map(stores, expressions), expressions);
+    }
+
+    /** With another input, for which its own expressions are restated. */
+    public Edge over(Input other, UnaryOperator<Expression> expressions) {
         return new Edge(
-                input.map(stores, expressions),
+                other,
                 expressions.apply(filter),
                 columns.stream().map(expressions).toList(),
                 expressions.apply(copies),
@@ -62,6 +67,7 @@ public record Edge(Input input, Expression filter, List<Expression> columns, Exp
         if (input instanceof Input.Join join) {
             Port.collect(join.condition(), reads);
         }
+        input.lookups().forEach(lookup -> lookup.key().forEach(part -> Port.collect(part, reads)));
         Port.collect(filter, reads);
         columns.forEach(column -> Port.collect(column, reads));
         Port.collect(copies, reads);
@@ -69,6 +75,6 @@ public record Edge(Input input, Expression filter, List<Expression> columns, Exp
     }
 
     public StoreId storeAt(Port port) {
-        return input.stores().get(port.side());
+        return input.storeAt(port.side());
     }
 }

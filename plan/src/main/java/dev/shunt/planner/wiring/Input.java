@@ -3,13 +3,33 @@ package dev.shunt.planner.wiring;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Where an {@link Edge}'s rows come from. */
 public sealed interface Input {
-    /** By {@link Port#side}. */
+    /** By {@link Port#side}, and then any referrers. */
     List<StoreId> stores();
+
+    default StoreId storeAt(int side) {
+        return stores().get(side);
+    }
+
+    /** The store for each of whose rows it gives just one, if there is such a store. */
+    default Optional<StoreId> root() {
+        return Optional.empty();
+    }
+
+    default List<Lookup> lookups() {
+        return List.of();
+    }
+
+    /** The stores that say which rows there are. */
+    default List<StoreId> storesOfRows() {
+        return root().map(List::of).orElseGet(this::stores);
+    }
 
     record Unit() implements Input {
         @Override
@@ -18,7 +38,36 @@ public sealed interface Input {
         }
     }
 
+    /**
+     * Each row of a table, groups or an index, with what some lookups find for it. The first lookup is side 1. An inner, semi or
+     * anti join tests a side's {@linkplain Port#presence presence} in the edge's filter.
+     */
+    record Lookups(StoreId rows, List<Lookup> lookups) implements Input {
+        @Override
+        public List<StoreId> stores() {
+            var stores = new ArrayList<>(List.of(rows));
+            lookups.forEach(lookup -> stores.add(lookup.store()));
+            lookups.forEach(lookup -> lookup.referrers().ifPresent(stores::add));
+            return stores;
+        }
+
+        @Override
+        public StoreId storeAt(int side) {
+            return side == Port.LEFT ? rows : lookups.get(side - 1).store();
+        }
+
+        @Override
+        public Optional<StoreId> root() {
+            return Optional.of(rows);
+        }
+    }
+
     record Scan(StoreId store) implements Input {
+        @Override
+        public Optional<StoreId> root() {
+            return Optional.of(store);
+        }
+
         @Override
         public List<StoreId> stores() {
             return List.of(store);
@@ -59,6 +108,12 @@ public sealed interface Input {
         return switch (this) {
             case Unit unit -> unit;
             case Scan scan -> new Scan(stores.apply(scan.store));
+            case Lookups tree ->
+                new Lookups(
+                        stores.apply(tree.rows),
+                        tree.lookups.stream()
+                                .map(lookup -> lookup.map(stores, expressions))
+                                .toList());
             case FedValues values -> new FedValues(stores.apply(values.store), values.accumulator);
             case Join join ->
                 new Join(

@@ -11,6 +11,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Reads back what {@link Lowering} wrote. */
 public final class Lifting {
@@ -36,7 +37,7 @@ public final class Lifting {
             case Source.Unit _ -> List.of();
             case Source.FedValues values -> List.of(values.store());
             case Source.Stored stored -> List.of(stored.store());
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp -> lookedUp.stores().toList();
             case Source.Joined join -> List.of(join.left().store(), join.right().store());
         };
     }
@@ -59,7 +60,7 @@ public final class Lifting {
             var columns = new ArrayList<>(edge.columns().subList(0, groups.keyWidth()));
             columns.add(edge.columns().get(groups.keyWidth() + i));
             circuit.edgesInto(new Part(store.id(), storeInput.accumulators().get(i)))
-                    .add(edge.withColumns(columns));
+                    .add(LookupTree.trimmed(edge.withColumns(columns)));
         }
     }
 
@@ -72,7 +73,7 @@ public final class Lifting {
                         .map(id -> id, each -> toPorts(each, store, Port.LEFT))
                         .withInput(new Input.Scan(store));
             case Source.FedValues _ -> throw new IllegalArgumentException("No live version has " + flow.source());
-            case Source.LookedUp _ -> throw new UnsupportedOperationException("lookups");
+            case Source.LookedUp lookedUp -> lookedUp(lookedUp, positional);
             case Source.Joined join -> joined(join, positional);
         };
     }
@@ -90,6 +91,27 @@ public final class Lifting {
         var input = new Input.Join(
                 join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
         return edge.withInput(input).withFilter(Expressions.and(filter));
+    }
+
+    /** A lookup's side has a filter only where the rows that find nothing are dropped, so that may as well be tested afterwards. */
+    private Edge lookedUp(Source.LookedUp source, Edge positional) {
+        var row = new ArrayList<Integer>();
+        var filter = new ArrayList<Expression>();
+        List<Source.Side> sides = source.sides();
+        for (int side = 0; side < sides.size(); side++) {
+            row.addAll(ports(sides.get(side), side));
+            filter.add(toPorts(sides.get(side).filter(), sides.get(side).store(), side));
+        }
+        UnaryOperator<Expression> toPorts = each -> Expressions.remap(each, row::get);
+        List<Lookup> lookups = source.lookups().stream()
+                .map(lookup -> new Lookup(
+                        lookup.side().store(),
+                        lookup.key().stream().map(toPorts).toList(),
+                        lookup.referrers()))
+                .toList();
+        Edge edge = positional.over(new Input.Lookups(source.rows().store(), lookups), toPorts);
+        filter.addAll(List.of(toPorts.apply(source.filter()), edge.filter()));
+        return LookupTree.trimmed(edge.withFilter(Expressions.and(filter)));
     }
 
     private List<Integer> ports(Source.Side source, int side) {

@@ -26,6 +26,9 @@ public final class Lowering {
     /** One scan's worth of a group's accumulators. */
     private record Bundle(Edge keys, List<Integer> accumulators, List<Expression> values) {}
 
+    /** Edges that have this in common get equal sources. */
+    private record Pass(Input input, boolean fill) {}
+
     private final Circuit circuit;
     private final Set<Part> parts;
     private final IntSupplier numbers;
@@ -35,16 +38,21 @@ public final class Lowering {
     /** The inputs over one join pass on the same columns, so that their sources are equal and the engine joins once. */
     private final Map<SplitJoin.Pairing, Map<Integer, Type>> sharedColumns = new HashMap<>();
 
+    private final Map<Pass, List<Edge>> sharedLookups = new HashMap<>();
+    private final Map<Pass, LookupSource> lookupSources = new HashMap<>();
+    private final Map<Part, List<Edge>> edges;
+
     /** {@code parts} must hold all that they read. Fills take their numbers from {@code numbers}. */
     public Lowering(Circuit circuit, Set<Part> parts, IntSupplier numbers) {
         this.circuit = circuit;
         this.parts = parts;
         this.numbers = numbers;
-        for (Store store : circuit.stores()) {
-            Part.of(store).stream()
-                    .filter(parts::contains)
-                    .forEach(part -> circuit.edgesInto(part).forEach(this::share));
-        }
+        List<Part> all = circuit.stores().stream()
+                .flatMap(store -> Part.of(store).stream())
+                .filter(parts::contains)
+                .toList();
+        edges = new UnitedLookups(circuit, all).edges();
+        all.forEach(part -> edges.get(part).forEach(this::share));
         circuit.stores().stream()
                 .filter(store -> parts.contains(Part.first(store)))
                 .forEach(store -> lower(store.id()));
@@ -56,13 +64,19 @@ public final class Lowering {
 
     /** For a reader of the dataflow. */
     public Flow flow(Edge edge) {
-        return flow(edge, Map.of());
+        return edge.input() instanceof Input.Lookups
+                ? new LookupSource(List.of(edge), this::toPositions).flow(edge)
+                : flow(edge, Map.of());
     }
 
     private void share(Edge edge) {
         if (edge.input() instanceof Input.Join join) {
             SplitJoin split = SplitJoin.of(join, edge);
             collect(split.above(), sharedColumns.computeIfAbsent(split.pairing(), _ -> new TreeMap<>()));
+        } else if (edge.input() instanceof Input.Lookups) {
+            sharedLookups
+                    .computeIfAbsent(new Pass(edge.input(), edge.fill()), _ -> new ArrayList<>())
+                    .add(edge);
         }
     }
 
@@ -86,6 +100,12 @@ public final class Lowering {
                         positional.columns(),
                         positional.copies());
             }
+            case Input.Lookups lookups ->
+                lookupSources
+                        .computeIfAbsent(
+                                new Pass(lookups, edge.fill()),
+                                pass -> new LookupSource(sharedLookups.get(pass), this::toPositions))
+                        .flow(edge);
             case Input.Join join -> joined(SplitJoin.of(join, edge), shared);
         };
     }
@@ -99,8 +119,8 @@ public final class Lowering {
         }
         Store store = circuit.store(id);
         List<Part> own = Part.of(store).stream().filter(parts::contains).toList();
-        own.forEach(part ->
-                circuit.edgesInto(part).forEach(edge -> edge.input().stores().forEach(this::lower)));
+        own.forEach(
+                part -> edges.get(part).forEach(edge -> edge.input().stores().forEach(this::lower)));
         if (store instanceof Store.Derived derived) {
             derived.forkOf().ifPresent(this::lower);
         }
@@ -113,7 +133,7 @@ public final class Lowering {
                         Stores.like(
                                 rows,
                                 id,
-                                circuit.edgesInto(Part.whole(id)).stream()
+                                edges.get(Part.whole(id)).stream()
                                         .map(edge -> input(edge, List.of()))
                                         .toList(),
                                 rows.forkOf());
@@ -123,7 +143,7 @@ public final class Lowering {
     private Store groups(Store.Groups groups, List<Part> own) {
         var bundles = new ArrayList<Bundle>();
         for (Part part : own) {
-            for (Edge edge : circuit.edgesInto(part)) {
+            for (Edge edge : edges.get(part)) {
                 Edge keys = edge.withColumns(edge.columns().subList(0, groups.keyWidth()));
                 Optional<Bundle> open = bundles.stream()
                         .filter(bundle -> bundle.keys.equals(keys) && !bundle.accumulators.contains(part.accumulator()))
@@ -164,12 +184,11 @@ public final class Lowering {
         Input.Join join = pairing.join();
         var passed = new TreeMap<>(shared.getOrDefault(pairing, Map.of()));
         collect(split.above(), passed);
-        var row = new ArrayList<Integer>();
-        Source.Side left = side(join.left(), pairing.leftFilter(), Port.LEFT, passed, row);
-        Source.Side right = side(join.right(), pairing.rightFilter(), Port.RIGHT, passed, row);
-        Edge above = split.above().map(id -> id, each -> Expressions.remap(each, row::indexOf));
-        var source = new Source.Joined(
-                join.kind(), join.keyWidth(), left, right, Expressions.remap(join.condition(), row::indexOf));
+        var row = new SourceRow(passed, this::toPositions);
+        Source.Side left = row.add(Port.LEFT, join.left(), pairing.leftFilter());
+        Source.Side right = row.add(Port.RIGHT, join.right(), pairing.rightFilter());
+        Edge above = split.above().map(id -> id, row::read);
+        var source = new Source.Joined(join.kind(), join.keyWidth(), left, right, row.read(join.condition()));
         return new Flow(source, above.filter(), above.columns(), above.copies());
     }
 
@@ -177,22 +196,13 @@ public final class Lowering {
         edge.reads().forEach(column -> passed.putIfAbsent(column.index(), column.type()));
     }
 
-    /** Adds the ports that the side passes on to {@code row}. */
-    private Source.Side side(StoreId store, Expression filter, int side, Map<Integer, Type> passed, List<Integer> row) {
-        var columns = new ArrayList<Expression>();
-        passed.forEach((index, type) -> {
-            Port port = Port.at(index);
-            if (port.side() == side) {
-                row.add(index);
-                columns.add(port.column() == Port.EXTRA ? Expression.TRUE : toPositions(port.read(type), store));
-            }
-        });
-        return new Source.Side(store, toPositions(filter, store), List.copyOf(columns));
+    private Expression toPositions(Expression expression, StoreId store) {
+        return toPositions(expression, lowered.get(store));
     }
 
-    private Expression toPositions(Expression expression, StoreId store) {
+    static Expression toPositions(Expression expression, Store store) {
         return Expressions.remap(
-                expression, index -> position(lowered.get(store), Port.at(index).column()));
+                expression, index -> position(store, Port.at(index).column()));
     }
 
     private static int position(Store store, int column) {

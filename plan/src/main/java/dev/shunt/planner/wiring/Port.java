@@ -2,6 +2,7 @@ package dev.shunt.planner.wiring;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,22 +12,56 @@ import java.util.function.UnaryOperator;
 /**
  * A column as an edge names it, packed into the index of an {@link Expression.Column}.
  *
- * @param side {@link #LEFT}, which is also the side of a scan, or {@link #RIGHT}
+ * @param side {@link #LEFT}, which is also the side of a scan, or {@link #RIGHT}, or the number of a lookup
  * @param column its position in the store, except that an accumulator's is the key's width plus its id
  */
 public record Port(int side, int column) {
     public static final int LEFT = 0;
     public static final int RIGHT = 1;
 
-    /** The column that nothing feeds: a ranking's rank, or in an outer join, TRUE where this side has a row. */
+    /** The column that nothing feeds: a ranking's rank, or in an outer join or a lookup, TRUE where this side has a row. */
     public static final int EXTRA = -1;
 
+    private static final int SIDE_BITS = 8;
+
+    public Port {
+        if (side >> SIDE_BITS != 0 || (column + 1) >> (Integer.SIZE - 1 - SIDE_BITS) != 0) {
+            throw new IllegalArgumentException("No port can name column %d of side %d".formatted(column, side));
+        }
+    }
+
     public static Port at(int index) {
-        return new Port(index & 1, (index >> 1) - 1);
+        return new Port(index & ((1 << SIDE_BITS) - 1), (index >> SIDE_BITS) - 1);
+    }
+
+    /** TRUE where the side has a row, and otherwise NULL. */
+    public static Expression presence(int side) {
+        return new Port(side, EXTRA).read(Type.BOOLEAN);
+    }
+
+    /** The expression with all its columns taken from one side. */
+    public static Expression onSide(Expression expression, int side) {
+        return move(expression, port -> new Port(side, port.column));
+    }
+
+    /** Whether the expression is NULL where all its columns are. */
+    public static boolean isNullWithoutRow(Expression column) {
+        if (!(column instanceof Expression.Call call)) {
+            return column instanceof Expression.Column
+                    || (column instanceof Expression.Constant constant && constant.value() == null);
+        }
+        if (call.function() == Function.COALESCE) {
+            return call.arguments().stream().allMatch(Port::isNullWithoutRow);
+        }
+        return call.function() == Function.CASE
+                ? call.arguments().size() == 3
+                        && isNullWithoutRow(call.argument(1))
+                        && isNullWithoutRow(call.argument(2))
+                : call.function().propagatesNull() && call.arguments().stream().anyMatch(Port::isNullWithoutRow);
     }
 
     public int index() {
-        return (column + 1) << 1 | side;
+        return (column + 1) << SIDE_BITS | side;
     }
 
     public Expression read(Type type) {

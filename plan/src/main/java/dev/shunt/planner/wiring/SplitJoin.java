@@ -27,7 +27,8 @@ record SplitJoin(Pairing pairing, Edge above) {
                 edge.withInput(rest).withFilter(inner ? Expression.TRUE : Expressions.and(filter)));
     }
 
-    private static Expression take(List<Expression> conjuncts, int side) {
+    /** Removes the conjuncts that read only the stored columns of one side, and gives them. */
+    static Expression take(List<Expression> conjuncts, int side) {
         List<Expression> taken = conjuncts.stream()
                 .filter(conjunct -> Port.within(conjunct).stream()
                         .allMatch(port -> port.side() == side && port.column() != Port.EXTRA))

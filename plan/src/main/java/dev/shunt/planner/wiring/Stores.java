@@ -33,6 +33,15 @@ public final class Stores {
         };
     }
 
+    /** A fork that is never written, for the views that have stopped. */
+    public static Store imageOf(Store origin, StoreId id) {
+        return switch (origin) {
+            case Store.Table table ->
+                new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(origin.id()));
+            case Store.Derived derived -> like(derived, id, List.of(), Optional.of(origin.id()));
+        };
+    }
+
     public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
         return new Store.Groups(
                 model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.inputs(), model.forkOf());

@@ -43,6 +43,7 @@ public record Uniqueness(Circuit circuit) {
         return switch (edge.input()) {
             case Input.Unit _ -> true;
             case Input.Scan scan -> holds(scan.store(), left) || passesFirstOfEach(edge, scan.store(), left);
+            case Input.Lookups lookups -> holds(lookups.rows(), left);
             case Input.FedValues _ -> false;
             case Input.Join join ->
                 switch (join.kind()) {

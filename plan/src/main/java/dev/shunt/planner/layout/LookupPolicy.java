@@ -1,0 +1,69 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What the whole graph says about which joins are lookups, and from where. No order of its views has a part in it. */
+public final class LookupPolicy {
+    private record Spread(Identity table, Set<Identity> columns) {
+        static Spread of(Atom table, List<Term> key) {
+            return new Spread(
+                    table.id(),
+                    key.stream()
+                            .map(term -> term instanceof Term.Leaf leaf
+                                    ? leaf.attribute().id()
+                                    : term.id())
+                            .collect(Collectors.toSet()));
+        }
+    }
+
+    private final ArrayDeque<Rows> unvisited;
+    private final Set<Identity> visited = new HashSet<>();
+    private final Set<Spread> found = new HashSet<>();
+
+    private final Optional<StoreId> clock;
+    private final boolean allowsLookups;
+
+    /** {@code clock} is the table of the time, if the graph has one. */
+    public LookupPolicy(List<Rows> views, Optional<StoreId> clock, boolean allowsLookups) {
+        unvisited = new ArrayDeque<>(views);
+        this.clock = clock;
+        this.allowsLookups = allowsLookups;
+    }
+
+    Optional<StoreId> clock() {
+        return clock;
+    }
+
+    boolean allowsLookups() {
+        return allowsLookups;
+    }
+
+    /** Whether some ranking or window keeps the table's rows, spread by just these columns. */
+    boolean isRankedBy(Atom.Table table, List<Term> key) {
+        while (!unvisited.isEmpty()) {
+            unvisited.remove().instances().stream()
+                    .map(Instance::atom)
+                    .filter(atom -> visited.add(atom.id()))
+                    .forEach(this::visit);
+        }
+        return found.contains(Spread.of(table, key));
+    }
+
+    private void visit(Atom atom) {
+        unvisited.addAll(JoinOrder.inputsOf(atom));
+        if (atom instanceof Atom.Ranked ranked && ranked.input().soleAtom().orElse(null) instanceof Atom.Table table) {
+            found.add(Spread.of(table, ranked.partition()));
+        }
+    }
+}

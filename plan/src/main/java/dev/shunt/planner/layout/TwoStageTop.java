@@ -1,0 +1,105 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Atom.Ranked;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The first rows of a ranking that has few partitions, found among the first rows of many buckets of them. Otherwise
+ * {@code ORDER BY amount LIMIT 10} would bring every fact to one shard.
+ *
+ * <p>Safety: a row ranks no lower in its bucket than among all. So every row within the bound reaches the second stage, and
+ * with it all that come before it. Its rank there is right, and that of any other row is beyond the bound.
+ *
+ * @param rows the same as those asked for, over the second stage
+ */
+record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
+    /** A prime, so that keys that count in steps still fill them all. */
+    private static final long BUCKETS = 127;
+
+    /** How many rows a bucket passes on. There is room to raise the usual limits without any work. */
+    private static final List<Long> BOUNDS = List.of(100L, 1_000L);
+
+    /** Empty unless the rows are the first of a ranking of a table's rows, whose key has an integer to make buckets of. */
+    static Optional<TwoStageTop> of(Rows rows) {
+        if (!(rows.soleAtom().orElse(null) instanceof Ranked ranked)
+                || ranked.window().isPresent()
+                || !rows.classes().isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<Term> key = Dependencies.keyOf(ranked.input()).stream()
+                .flatMap(List::stream)
+                .filter(term -> term instanceof Term.Leaf leaf
+                        && leaf.instance().atom() instanceof Atom.Table
+                        && term.type().kind().integral())
+                .map(term -> modulo(Terms.cast(term, Type.BIGINT)))
+                .reduce((first, second) -> modulo(Terms.call(Function.ADD, Type.BIGINT, first, second)));
+        return key.filter(_ -> hasFewPartitions(ranked, rows))
+                .flatMap(bucket -> BOUNDS.stream()
+                        .filter(bound -> isWithin(bound, rows))
+                        .findFirst()
+                        .map(bound -> of(rows, ranked, bucket, bound)));
+    }
+
+    /** A guess, without sizes. Partitions by an id, or that keep only their first row, are likely to be many. */
+    private static boolean hasFewPartitions(Ranked ranked, Rows rows) {
+        return ranked.partition().isEmpty()
+                || (ranked.partition().stream()
+                                .map(term -> term.type().kind())
+                                .noneMatch(kind -> kind.integral() || kind == Type.Kind.UUID)
+                        && !isWithin(1, rows));
+    }
+
+    private static boolean isWithin(long bound, Rows rows) {
+        return !rows.conditions().isEmpty()
+                && TermLogic.implies(
+                        Terms.and(rows.conditions()),
+                        ranksWithin(bound, rows.instances().getFirst()));
+    }
+
+    private static TwoStageTop of(Rows rows, Ranked ranked, Term bucket, long bound) {
+        Instance first = Instance.of(Ranked.of(
+                ranked.input(), ranked.kind(), Lists.concatenate(ranked.partition(), List.of(bucket)), ranked.order()));
+        Instance second = Instance.of(Ranked.of(
+                Rows.of(first.atom()).where(List.of(ranksWithin(bound, first))),
+                ranked.kind(),
+                ranked.partition().stream().map(term -> through(first, term)).toList(),
+                ranked.order().stream()
+                        .map(key -> new Ranked.Order(through(first, key.value()), key.descending(), key.nullsFirst()))
+                        .toList()));
+        UnaryOperator<Term> restate = term -> Terms.replaceLeaves(
+                term,
+                leaf -> leaf.attribute() instanceof Attribute.Passed passed
+                        ? through(second, through(first, passed.term()))
+                        : second.leaf(leaf.attribute()));
+        return new TwoStageTop(
+                Rows.of(second.atom())
+                        .where(rows.conditions().stream().map(restate).toList()),
+                restate);
+    }
+
+    private static Term modulo(Term value) {
+        return Terms.call(Function.MODULO, Type.BIGINT, value, Terms.literal(BUCKETS, Type.BIGINT));
+    }
+
+    private static Term ranksWithin(long bound, Instance ranking) {
+        return Terms.test(
+                Function.LESS_OR_EQUAL, ranking.leaf(new Attribute.Rank()), Terms.literal(bound, Type.BIGINT));
+    }
+
+    private static Term through(Instance ranking, Term term) {
+        return Terms.replaceLeaves(term, leaf -> ranking.leaf(new Attribute.Passed(leaf)));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Home;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Gives edges that have one root the same lookups, so that one pass over its rows serves them all. That is done for the edges
+ * into one store, and for all the fills that can start at the same time.
+ *
+ * <p>Safety: two fills are united only if the same unfinished stores lie above both, copies aside. The stores that they feed are
+ * unfinished too, so neither is above the other's lookups, and no cycle is closed.
+ */
+final class UnitedLookups {
+    /** {@code stores} are those that a fill waits for, or the one that any other edge feeds. */
+    private record Pass(StoreId root, boolean fill, Set<StoreId> stores) {}
+
+    /** Well within what a port can name. */
+    static final int MOST_LOOKUPS = 200;
+
+    private final Circuit circuit;
+    private final List<Part> parts;
+    private final Map<StoreId, List<Edge>> inputs = new HashMap<>();
+    private final Map<StoreId, Set<StoreId>> unfinished = new HashMap<>();
+
+    UnitedLookups(Circuit circuit, List<Part> parts) {
+        this.circuit = circuit;
+        this.parts = parts;
+        parts.forEach(part ->
+                inputs.computeIfAbsent(part.store(), _ -> new ArrayList<>()).addAll(circuit.edgesInto(part)));
+    }
+
+    Map<Part, List<Edge>> edges() {
+        var passes = new HashMap<Pass, List<Edge>>();
+        for (Part part : parts) {
+            for (Edge edge : circuit.edgesInto(part)) {
+                passOf(part, edge)
+                        .ifPresent(pass -> passes.computeIfAbsent(pass, _ -> new ArrayList<>())
+                                .add(edge));
+            }
+        }
+        var united = new HashMap<Pass, ArrayDeque<Edge>>();
+        passes.forEach(
+                (pass, edges) -> united.put(pass, new ArrayDeque<>(fit(edges) ? LookupTree.united(edges) : edges)));
+        var result = new HashMap<Part, List<Edge>>();
+        for (Part part : parts) {
+            result.put(
+                    part,
+                    circuit.edgesInto(part).stream()
+                            .map(edge -> passOf(part, edge)
+                                    .map(pass -> united.get(pass).remove())
+                                    .orElse(edge))
+                            .toList());
+        }
+        return result;
+    }
+
+    private static boolean fit(List<Edge> edges) {
+        return edges.size() == 1
+                || edges.stream()
+                                .map(Edge::input)
+                                .distinct()
+                                .mapToInt(input -> input.lookups().size())
+                                .sum()
+                        <= MOST_LOOKUPS
+                || edges.stream()
+                                .flatMap(edge -> edge.input().lookups().stream())
+                                .distinct()
+                                .count()
+                        <= MOST_LOOKUPS / 4;
+    }
+
+    private Optional<Pass> passOf(Part part, Edge edge) {
+        boolean acrossStores = edge.fill() && !servesLookups(part.store());
+        return edge.input()
+                .root()
+                .map(root -> new Pass(
+                        root,
+                        acrossStores,
+                        acrossStores
+                                ? above(inputs.get(part.store()).stream().filter(Edge::fill))
+                                : Set.of(part.store())));
+    }
+
+    private Set<StoreId> above(Stream<Edge> edges) {
+        var found = new HashSet<StoreId>();
+        edges.flatMap(edge -> edge.input().stores().stream())
+                .distinct()
+                .toList()
+                .forEach(store -> found.addAll(unfinishedFrom(store)));
+        return found;
+    }
+
+    private Set<StoreId> unfinishedFrom(StoreId store) {
+        Set<StoreId> found = unfinished.get(store);
+        if (found == null) {
+            unfinished.put(store, Set.of());
+            found = above(inputs.get(store).stream());
+            if (inputs.get(store).stream().anyMatch(Edge::fill) && !servesLookups(store)) {
+                found.add(store);
+            }
+            unfinished.put(store, found);
+        }
+        return found;
+    }
+
+    /** Whether it is a copy, demand or referrers. */
+    private boolean servesLookups(StoreId store) {
+        return Stream.concat(
+                        Stream.of(store),
+                        inputs.get(store).stream().limit(1).flatMap(edge -> edge.input().root().stream()))
+                .flatMap(each -> inputs.get(each).stream().limit(1))
+                .flatMap(edge -> edge.columns().stream())
+                .anyMatch(column -> Home.keyOf(column).isPresent());
+    }
+}
