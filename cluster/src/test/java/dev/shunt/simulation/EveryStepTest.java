@@ -116,7 +116,11 @@ class EveryStepTest {
     @MethodSource("faultsOnTheWayBack")
     void aCancelledRebuildBringsTheOldViewsUpToDateWhateverStrikesMeanwhile(MigrationStep step, Fault fault) {
         Rehearsal rehearsal = Change.REBUILD.rehearsal(seed(MigrationStep.ROLL_BACK, step, fault));
-        var _ = rehearsal.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, _ -> rehearsal.cancelNow());
+        var _ = rehearsal.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, caught -> {
+            // The views stand still only briefly, and the random readers may miss that.
+            var _ = rehearsal.cluster.member(caught.coordinator()).client().read(false, Duration.ZERO, _ -> true);
+            rehearsal.cancelNow();
+        });
         var struck = new CompletableFuture<Void>();
         var _ = rehearsal.ambush(
                 MigrationStep.ROLL_BACK,
