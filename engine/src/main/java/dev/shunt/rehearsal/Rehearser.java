@@ -10,13 +10,17 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -43,6 +47,9 @@ public final class Rehearser {
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
+    /** Also those that were found while another run used up the time. */
+    private final Queue<RehearsalOutcome.Failed> failures = new ConcurrentLinkedQueue<>();
+
     /** {@code desired} holds the definitions of the plan's next version. */
     public Rehearser(GraphVersion live, Plan plan, Graph desired) {
         this.live = live;
@@ -67,11 +74,8 @@ public final class Rehearser {
                 limit,
                 () -> run(ValueMix.AWKWARD, 0)
                         .or(this::runWithEasyHashes)
-                        .or(() -> IntStream.range(1, MOST_DRAWS)
-                                .takeWhile(_ -> !hasComparedMost())
-                                .mapToObj(draw -> run(ValueMix.PLAIN, draw))
-                                .flatMap(Optional::stream)
-                                .findFirst())
+                        .or(() -> sideBySide(
+                                MOST_DRAWS - 1, () -> !hasComparedMost(), draw -> run(ValueMix.PLAIN, draw + 1)))
                         .or(this::runWithCrowds));
     }
 
@@ -87,11 +91,23 @@ public final class Rehearser {
                         .filter(view -> !compared.contains(view.name()))
                         .toList());
         List<Crowd> crowds = Crowd.of(rest, live, plan.next());
-        return IntStream.range(0, Math.min(MOST_CROWDS, MOST_DRAWS * crowds.size()))
-                .takeWhile(_ -> !hasComparedAll())
-                .mapToObj(turn -> run(rest, crowds.get(turn % crowds.size()), turn / crowds.size()))
-                .flatMap(Optional::stream)
-                .findFirst();
+        return sideBySide(
+                Math.min(MOST_CROWDS, MOST_DRAWS * crowds.size()),
+                () -> !hasComparedAll(),
+                turn -> run(rest, crowds.get(turn % crowds.size()), turn / crowds.size()));
+    }
+
+    private Optional<RehearsalOutcome.Failed> sideBySide(
+            int runs, BooleanSupplier wanted, IntFunction<Optional<RehearsalOutcome.Failed>> run) {
+        return Lanes.OF_THIS_PROCESS.firstFinding(runs, wanted, number -> {
+            Optional<RehearsalOutcome.Failed> failed = guarded(() -> run.apply(number));
+            failed.ifPresent(failures::add);
+            return failed;
+        });
+    }
+
+    private static <T> T guarded(Supplier<T> work) {
+        return new BackgroundGuard(Sandbox.MEMORY, () -> false).call(work);
     }
 
     private Optional<RehearsalOutcome.Failed> run(Excerpt part, Crowd crowd, int seed) {
@@ -181,7 +197,7 @@ public final class Rehearser {
 
     private RehearsalOutcome within(Duration limit, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
         if (!excerpt.views().isEmpty()) {
-            var task = new FutureTask<>(() -> new BackgroundGuard(Sandbox.MEMORY, () -> false).call(rehearsal));
+            var task = new FutureTask<>(() -> guarded(rehearsal));
             Thread.ofPlatform().name("rehearsal").daemon().start(task);
             try {
                 Optional<RehearsalOutcome.Failed> failed = task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
@@ -189,6 +205,9 @@ public final class Rehearser {
                     return failed.get();
                 }
             } catch (TimeoutException late) {
+                if (!failures.isEmpty()) {
+                    return failures.element();
+                }
                 LOG.info("the rehearsal was cut short after {} ms", limit.toMillis());
             } catch (ExecutionException failure) {
                 LOG.warn("could not rehearse a plan", failure.getCause());

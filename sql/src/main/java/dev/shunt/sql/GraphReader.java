@@ -35,6 +35,10 @@ public final class GraphReader {
     private Map<String, List<Definition>> parsedByText = Map.of();
     private Map<ViewContext, BoundView> boundViews = Map.of();
 
+    private volatile Optional<Read> last = Optional.empty();
+
+    private record Read(List<SourceFile> files, Graph graph) {}
+
     /** All that binding a view depends on. */
     private record ViewContext(String sql, Zone zone, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
 
@@ -48,7 +52,9 @@ public final class GraphReader {
 
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public Graph read(List<SourceFile> files) {
-        return read(files, BindingMeter.NONE);
+        return last.filter(known -> known.files.equals(files))
+                .map(Read::graph)
+                .orElseGet(() -> read(files, BindingMeter.NONE));
     }
 
     /** The meter is told of every definition, also of those that need not be bound again. */
@@ -56,6 +62,7 @@ public final class GraphReader {
         var errors = new GraphErrors();
         Graph graph = read(files, meter, errors);
         errors.throwIfAny();
+        last = Optional.of(new Read(List.copyOf(files), graph));
         return graph;
     }
 
