@@ -36,3 +36,18 @@ short migration's reply is its end. Through the launcher that took 478 ms to 289
 
 An empty JVM takes 36 ms there. What is left is picocli's, Jackson's and the driver's own start-up. A client without them,
 or one that stays resident, might save another 0.15 s; we did not build a second command line for that.
+
+## A third look
+With backfills of about a second, the command was a third of a change. Medians of 11 runs of an `apply` with nothing to do, on three busy cores:
+
+| | Wall | CPU |
+|---|--:|--:|
+| As above | 360-398 ms | 644-698 ms |
+| Reflection without method handles | 337 ms | 589 ms |
+| That, and only the jars that it needs, since the driver opens them all | 325 ms | 577 ms |
+| As above, later and under more load | 433 ms | 629 ms |
+| Then, with both flags, and without picocli or Jackson's mapper (chosen) | 307 ms | 336 ms |
+
+The three libraries start side by side, so we did not try leaving out only one. `PlainArguments` and `PlainJson` read the same annotations as
+the libraries, take only plain input, and leave all else to them. Tests hold each to its library's result. The mapper also took 130-150 ms after
+the swap, to read the reply. What is left is the driver, the proxies behind annotations, and the quick compiler.
