@@ -56,6 +56,19 @@ public final class Dependencies {
         return others.stream().allMatch(instance -> instance.isAttachment() || dependencies.fixes(instance));
     }
 
+    /** Whether no two of the rows agree on the terms, given the values that their own conditions fix. */
+    public static boolean isUnique(Rows rows, List<Term> terms) {
+        var bound = new ArrayList<>(terms);
+        for (Term conjunct : rows.conditions()) {
+            if (conjunct instanceof Term.Call call
+                    && call.function() == Function.EQUAL
+                    && call.arguments().stream().anyMatch(Term.Literal.class::isInstance)) {
+                bound.addAll(call.arguments());
+            }
+        }
+        return of(rows, bound).fixesRow();
+    }
+
     /** Terms that no two of the rows share, if any are known. */
     public static Optional<List<Term>> keyOf(Rows rows) {
         var key = new ArrayList<Term>();

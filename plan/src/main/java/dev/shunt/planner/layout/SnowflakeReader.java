@@ -6,6 +6,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -145,7 +146,7 @@ final class SnowflakeReader {
                 .toList();
         var request = new IndexRequest(
                 operand.rows(), operand.rows().innerId(), key, key.size(), readOf(operand, step.instance()));
-        return blueprint.scan(blueprint.joins().index(request, rows -> SnowflakeSearch.isUnique(rows, key)), operand);
+        return blueprint.scan(blueprint.joins().index(request, rows -> Dependencies.isUnique(rows, key)), operand);
     }
 
     private List<Term> readOf(Operand operand, Instance instance) {

@@ -97,19 +97,6 @@ final class SnowflakeSearch {
                         && over(root, failure, rows).isPresent());
     }
 
-    /** Whether no two of the rows agree on the terms, given the values that their own conditions fix. */
-    static boolean isUnique(Rows rows, List<Term> terms) {
-        var bound = new ArrayList<>(terms);
-        for (Term conjunct : rows.conditions()) {
-            if (conjunct instanceof Term.Call call
-                    && call.function() == Function.EQUAL
-                    && call.arguments().stream().anyMatch(Term.Literal.class::isInstance)) {
-                bound.addAll(call.arguments());
-            }
-        }
-        return Dependencies.of(rows, bound).fixesRow();
-    }
-
     /** Breadth first, so that each instance is looked up from as near the root as it can be. */
     private Optional<Snowflake> from(Instance root, Rows rows, boolean outermost) {
         var snowflake = new Snowflake(rows, root, new ArrayList<>());
@@ -179,7 +166,7 @@ final class SnowflakeSearch {
         Rows candidates = instance.atom() instanceof Atom.Ranked
                 ? operand.rows()
                 : operand.rows().keeping(_ -> false);
-        return isUnique(candidates, key)
+        return Dependencies.isUnique(candidates, key)
                 ? Optional.of(new Step(instance, host.instance, inUsualOrder(bindings), new Target.Indexed(operand)))
                 : Optional.empty();
     }
@@ -216,7 +203,7 @@ final class SnowflakeSearch {
             return nested;
         }
         List<Term> key = bindings.stream().map(Binding::own).toList();
-        if (isUnique(right, key)) {
+        if (Dependencies.isUnique(right, key)) {
             return Optional.of(new Step(instance, host.instance, bindings, new Target.Indexed(operand)));
         }
         List<Term> stated =

@@ -94,14 +94,7 @@ final class Joins {
                 call.arguments().stream().filter(Joins::isOfRightSide).forEach(side -> bound.add(fromSelf(side)));
             }
         }
-        for (Term conjunct : right.conditions()) {
-            if (conjunct instanceof Term.Call call
-                    && call.function() == Function.EQUAL
-                    && call.arguments().stream().anyMatch(Term.Literal.class::isInstance)) {
-                bound.addAll(call.arguments());
-            }
-        }
-        return Dependencies.of(right, bound).fixesRow();
+        return Dependencies.isUnique(right, bound);
     }
 
     /**
