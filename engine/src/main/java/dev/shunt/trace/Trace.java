@@ -111,8 +111,12 @@ public record Trace(BatchShape shape, List<Run> runs) {
      * @param columns the batches have these and the {@linkplain BatchShape#essentialColumns essential ones}
      */
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        BitSet wanted = withEssential(columns);
-        if (ranges.size() == 1) {
+        return scan(ranges, withEssential(columns), work);
+}
+
+/** The same, but any columns other than these may be null. */
+public BatchCursor scan(List<PositionRange> ranges, BitSet wanted, WorkContext work) {
+if (ranges.size() == 1) {
             return scan(ranges.getFirst(), wanted, work);
         }
         Iterator<PositionRange> rest = ranges.iterator();

@@ -96,19 +96,22 @@ public final class IndexOperator implements StoreOperator {
     /** A check's rows are in order only within each width. */
     @Override
     public StoreRows rows(Map<String, Trace> state) {
-        return switch (state.size()) {
+        int keyWidth = store.keyColumns().size();
+return switch (state.size()) {
             case 0 -> StoreRows.NONE;
-            case 1 -> new Shown(state.values().iterator().next());
+            case 1 -> new Shown(state.values().iterator().next(), keyWidth);
             default ->
                 (ranges, columns, work) ->
-                        Sequence.of(new TreeMap<>(state).values(), part -> new Shown(part).read(ranges, columns, work));
+                        Sequence.of(new TreeMap<>(state).values(), part -> new Shown(part, keyWidth).read(ranges, columns, work));
         };
     }
 
-    private record Shown(Trace part) implements StoreRows {
+    private record Shown(Trace part, int keyWidth) implements StoreRows {
         @Override
         public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-            return Projected.of(part.read(ranges, columns, work), rows -> rows);
+            var wanted = (BitSet) columns.clone();
+wanted.set(0, keyWidth);
+return Projected.of(part.scan(ranges, wanted, work), rows -> rows);
         }
 
         @Override

@@ -75,12 +75,19 @@ public sealed interface Vector {
             for (int index = 0; index < count; index++) {
                 selected[index] = values[rows[index]];
             }
-            boolean[] selectedNulls = nulls == null ? null : new boolean[count];
-            for (int index = 0; nulls != null && index < count; index++) {
-                selectedNulls[index] = nulls[rows[index]];
-            }
-            return new Longs(form, selected, selectedNulls);
-        }
+            return new Longs(form, selected, nulls == null ? null : selectNulls(rows, count));
+}
+
+/** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
+private boolean[] selectNulls(int[] rows, int count) {
+var selected = new boolean[count];
+boolean any = false;
+for (int index = 0; index < count; index++) {
+selected[index] = nulls[rows[index]];
+any |= selected[index];
+}
+return any ? selected : null;
+}
     }
 
     /**

@@ -256,7 +256,16 @@ public final class VectorBuilder {
         if (form == null) {
             return Vectors.nulls(size);
         }
-        var values = new Vector.Longs(form, longs, nulls);
-        return scales == null ? values : new Vector.Decimals(values, scales);
-    }
+        var values = new Vector.Longs(form, longs, hasNull() ? nulls : null);
+return scales == null ? values : new Vector.Decimals(values, scales);
+}
+
+private boolean hasNull() {
+for (int row = 0; nulls != null && row < size; row++) {
+if (nulls[row]) {
+return true;
+}
+}
+return false;
+}
 }
