@@ -132,10 +132,13 @@ public final class Keys {
 
     /** Those in which no part is NULL, as a join needs them. */
     public Keys withoutNulls() {
-        int[] kept = Arrays.copyOf(Vectors.ascending(size()), size());
+        int[] kept = Vectors.newAscending(size());
         int count = size();
         for (Vector column : columns()) {
-            int before = count;
+            if (column instanceof Vector.Longs longs && longs.nulls() == null) {
+continue;
+}
+int before = count;
             count = 0;
             for (int index = 0; index < before; index++) {
                 kept[count] = kept[index];

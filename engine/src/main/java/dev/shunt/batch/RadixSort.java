@@ -1,5 +1,6 @@
 package dev.shunt.batch;
 
+import dev.shunt.value.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -84,8 +85,18 @@ final class RadixSort {
         System.arraycopy(indexes, middle, spareIndexes, 0, until - middle);
         int left = middle - 1;
         int right = until - middle - 1;
-        while (left >= from && right >= 0) {
-            long leftKey = keys[left];
+        // Where few go among many, a branch is mostly predicted, and is quicker than arithmetic.
+for (boolean few = 6L * right < middle - from; few && right >= 0; right--) {
+long key = spareKeys[right];
+for (; left >= from && keys[left] > key; left--) {
+keys[left + right + 1] = keys[left];
+indexes[left + right + 1] = indexes[left];
+}
+keys[left + right + 1] = key;
+indexes[left + right + 1] = spareIndexes[right];
+}
+while (left >= from && right >= 0) {
+long leftKey = keys[left];
             long rightKey = spareKeys[right];
             int takesLeft = leftKey > rightKey ? 1 : 0;
             keys[left + right + 1] = Math.max(leftKey, rightKey);
@@ -125,7 +136,7 @@ final class RadixSort {
         for (int place = 0; place < until - from; place++) {
             starts[spareIndexes[place]]++;
         }
-        int[] groups = RowSorter.identity(count);
+        int[] groups = Vectors.newAscending(count);
         new RadixSort(spareKeys, groups).sort(0, count);
         for (int rank = 0, start = from; rank < count; rank++) {
             int end = start + starts[groups[rank]];

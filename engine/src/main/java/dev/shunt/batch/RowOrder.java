@@ -159,7 +159,12 @@ public record RowOrder(List<Part> parts) {
         return RowSorter.rank(rows, width == parts.size() ? this : new RowOrder(List.copyOf(parts.subList(0, width))));
     }
 
-    /** Those that a position is made of. */
+    /** From ranks by the first {@code width} parts, which may have gaps, to ranks by all, which have none. */
+public Ranks refine(int[] ranks, int width, WeightedBatch rows) {
+return RowSorter.refine(rows, this, ranks, width);
+}
+
+/** Those that a position is made of. */
     public BitSet columns() {
         return columns(parts.size());
     }

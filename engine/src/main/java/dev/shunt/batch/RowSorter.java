@@ -23,25 +23,32 @@ final class RowSorter {
 
     private final WeightedBatch rows;
     private final Vector[] valuesOfPart;
-    private final List<RowOrder.Part> parts;
+    /** A part's longs, if it has those and no NULL. */
+private final long[][] longsOfPart;
+
+private final List<RowOrder.Part> parts;
     private final int[] order;
 
     /** Whether the row at a place in the order has the position of the one before it. */
     private final boolean[] repeats;
 
-    private long[] keys;
-    private RadixSort radix;
+    private final long[] keys;
+private final RadixSort radix;
 
     private RowSorter(WeightedBatch rows, RowOrder by) {
         this.rows = rows;
         parts = by.parts();
         valuesOfPart = by.valuesOfParts(parts.size(), rows);
-        order = identity(rows.size());
+        order = Vectors.newAscending(rows.size());
         repeats = new boolean[rows.size()];
-        if (rows.size() > FEW) {
-            keys = new long[rows.size()];
-            radix = new RadixSort(keys, order);
-        }
+longsOfPart = new long[valuesOfPart.length][];
+for (int part = 0; part < valuesOfPart.length; part++) {
+if (valuesOfPart[part] instanceof Vector.Longs longs && longs.nulls() == null) {
+longsOfPart[part] = longs.values();
+}
+}
+        keys = new long[rows.size()];
+radix = new RadixSort(keys, order);
     }
 
     /** The ranks have no gaps. */
@@ -51,15 +58,20 @@ final class RowSorter {
         return sorter.ranks();
     }
 
-    static int[] identity(int count) {
-        var numbers = new int[count];
-        for (int index = 0; index < count; index++) {
-            numbers[index] = index;
-        }
-        return numbers;
-    }
+    
 
-    private Ranks ranks() {
+    /** The same for rows of which the ranks by the first {@code width} parts are known. Those may have gaps. */
+static Ranks refine(WeightedBatch rows, RowOrder by, int[] ranks, int width) {
+var sorter = new RowSorter(rows, by);
+for (int row = 0; row < rows.size(); row++) {
+sorter.keys[row] = ranks[row];
+}
+sorter.radix.sort(0, rows.size());
+sorter.sortTies(0, rows.size(), width, 0);
+return sorter.ranks();
+}
+
+private Ranks ranks() {
         var ranks = new int[order.length];
         int count = 0;
         for (int place = 0; place < order.length; place++) {
@@ -76,7 +88,7 @@ final class RowSorter {
             return;
         }
         int part = firstPart;
-        while (part < parts.size() && isConstant(from, until, parts.get(part))) {
+        while (part < parts.size() && isConstant(from, until, part)) {
             part++;
         }
         int packed = packParts(from, until, part);
@@ -105,13 +117,11 @@ final class RowSorter {
         }
     }
 
-    private boolean isConstant(int from, int until, RowOrder.Part part) {
-        if (part.column() < 0) {
-            return true;
-        }
-        Vector values = rows.columns()[part.column()];
-        for (int place = until - 1; place > from; place--) {
-            if (!ValueOrder.equal(part, values, order[from], order[place])) {
+    private boolean isConstant(int from, int until, int part) {
+Vector values = valuesOfPart[part];
+long[] longs = longsOfPart[part];
+for (int place = until - 1; values != null && place > from; place--) {
+if (longs != null ? longs[order[from]] != longs[order[place]] : !ValueOrder.equal(parts.get(part), values, order[from], order[place])) {
                 return false;
             }
         }
@@ -126,10 +136,11 @@ final class RowSorter {
             if (!(parts.get(part) instanceof RowOrder.Key key)) {
                 return part;
             }
-            Vector column = rows.columns()[key.column()];
+            Vector column = valuesOfPart[part];
+boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof RowOrder.Key);
             int bits = column instanceof Vector.Coded coded
                     ? (until - from == order.length ? packRanks(coded, key, free) : -1)
-                    : packLongs(Vectors.longsOf(column), key, from, until, free);
+                    : packLongs(Vectors.longsOf(column), key, isLast, from, until, free);
             if (bits < 0) {
                 return part;
             }
@@ -139,11 +150,11 @@ final class RowSorter {
     }
 
     /** Appends a column to the keys, and returns the bits that it took, or -1 if it would take more than are free. */
-    private int packLongs(Vector.Longs column, RowOrder.Key key, int from, int until, int free) {
+    private int packLongs(Vector.Longs column, RowOrder.Key key, boolean isLast, int from, int until, int free) {
         long[] values = column.values();
         long inverted = key.descending() ? -1 : 0;
         boolean canStandAlone = free == MOST_PACKED_BITS && column.nulls() == null;
-        if (canStandAlone && parts.size() == 1) {
+        if (canStandAlone && isLast) {
             return copyLongs(values, inverted, from, until);
         }
         long least = Long.MAX_VALUE;
@@ -246,7 +257,8 @@ final class RowSorter {
     private int compare(int firstPart, int first, int second) {
         for (int part = firstPart; part < valuesOfPart.length; part++) {
             Vector values = valuesOfPart[part];
-            if (values != null && !ValueOrder.isIdentical(values, first, second)) {
+            long[] longs = longsOfPart[part];
+if (longs != null ? longs[first] != longs[second] : values != null && !ValueOrder.isIdentical(values, first, second)) {
                 int result = ValueOrder.compare(parts.get(part), values, first, values, second);
                 if (result != 0) {
                     return result;

@@ -1,5 +1,6 @@
 package dev.shunt.batch;
 
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
@@ -11,8 +12,16 @@ final class ValueOrder {
     private ValueOrder() {}
 
     static int compare(RowOrder.Part part, Vector left, int leftRow, Vector right, int rightRow) {
-        if (part instanceof RowOrder.Key key) {
-            boolean leftIsNull = left.isNull(leftRow);
+        if (left instanceof Vector.Longs one && right instanceof Vector.Longs other && one.form() == other.form() && !one.isNull(leftRow) && !other.isNull(rightRow)) {
+long first = one.values()[leftRow];
+long second = other.values()[rightRow];
+int result = part instanceof RowOrder.Key key ? (key.descending() ? Long.compare(second, first) : Long.compare(first, second)) : RowCodec.compare(one.form(), first, second);
+if (result != RowCodec.UNDECIDED) {
+return result;
+}
+}
+if (part instanceof RowOrder.Key key) {
+boolean leftIsNull = left.isNull(leftRow);
             boolean rightIsNull = right.isNull(rightRow);
             if (leftIsNull || rightIsNull) {
                 return key.nullsFirst()

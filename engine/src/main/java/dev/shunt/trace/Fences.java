@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import static dev.shunt.value.vector.KeyOrder.lessMask;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Positions;
 import java.util.Arrays;
@@ -107,11 +108,7 @@ final class Fences {
         }
     }
 
-    /** All ones if the first is less, and else 0, with no branch that could be mispredicted. */
-    private static int lessMask(long first, long second) {
-        long difference = first - second;
-        return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> (Long.SIZE - 1));
-    }
+    
 
     /** The last block whose word is less, or else the first. */
     private int below(long word) {

@@ -14,6 +14,7 @@ final class KeySearch {
     private final RowOrder order;
     private final Keys keys;
     private final Vector[] values;
+private final Vector.Longs[] longs;
     private final int[] columnOfPart;
 
     /** Whether every part is an ascending key with NULL last. If not, each row that is tried has to be encoded. */
@@ -31,6 +32,7 @@ final class KeySearch {
         this.order = order;
         this.keys = keys;
         values = keys.columns();
+longs = new Vector.Longs[values.length];
         unique = values.length == order.parts().size();
         columnOfPart = new int[values.length];
         int part = 0;
@@ -52,9 +54,9 @@ final class KeySearch {
         partsOfLongs = 0;
         while (plain
                 && partsOfLongs < values.length
-                && values[partsOfLongs] instanceof Vector.Longs longs
-                && block.hasLongs(columnOfPart[partsOfLongs], longs.form())) {
-            partsOfLongs++;
+                && values[partsOfLongs] instanceof Vector.Longs part
+&& block.hasLongs(columnOfPart[partsOfLongs], part.form())) {
+longs[partsOfLongs++] = part;
         }
     }
 
@@ -68,18 +70,11 @@ final class KeySearch {
         int from = end;
         int until = rows;
         int part = 0;
-        for (; part < partsOfLongs && from < until && !((Vector.Longs) values[part]).isNull(key); part++) {
-            int column = columnOfPart[part];
-            long value = ((Vector.Longs) values[part]).values()[key];
-            from = block.ceiling(column, from, until, value);
-            if (from == until || block.getLong(column, from) != value) {
-                until = from;
-            } else if (unique && part == values.length - 1) {
-                until = from + 1;
-            } else if (block.getLong(column, until - 1) != value) {
-                until = block.ceiling(column, from + 1, until, value + 1);
-            }
-        }
+        for (; part < partsOfLongs && from < until && !longs[part].isNull(key); part++) {
+long found = block.find(columnOfPart[part], from, until, longs[part].values()[key]);
+from = (int) (found >>> Integer.SIZE);
+until = (int) found;
+}
         if (part < values.length && from < until) {
             from = firstAtLeast(0, from, until, key, part);
             boolean found = from < until && compare(from, key, part) == 0;

@@ -119,10 +119,11 @@ public abstract class PackedRun extends Run {
         var lengths = new int[until - from];
         int count = 0;
         for (int place = from; place < until; place++) {
-            Extent extent = index.block(blocks[place]);
-            offsets[count] = extent.offset();
-            lengths[count] = extent.length();
-            count += place == from || blocks[place] != blocks[place - 1] ? 1 : 0;
+            if (place == from || blocks[place] != blocks[place - 1]) {
+Extent extent = index.block(blocks[place]);
+offsets[count] = extent.offset();
+lengths[count++] = extent.length();
+}
         }
         willRead(offsets, lengths, count);
     }

@@ -84,7 +84,22 @@ public final class ByteWriter {
         writeVarLong((value << 1) ^ (value >> 63));
     }
 
-    /** Writes the bytes alone, without their length. */
+    /** Compares the bytes that {@link #writeSignedVarLong} would write. */
+static int compareSignedVarLongs(long left, long right) {
+long one = (left << 1) ^ (left >> 63);
+long other = (right << 1) ^ (right >> 63);
+while (one != other && firstByte(one) == firstByte(other)) {
+one >>>= 7;
+other >>>= 7;
+}
+return firstByte(one) - firstByte(other);
+}
+
+private static int firstByte(long varLong) {
+return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
+}
+
+/** Writes the bytes alone, without their length. */
     public void writeBytes(byte[] source) {
         writeBytes(source, 0, source.length);
     }
@@ -95,7 +110,7 @@ public final class ByteWriter {
         size += length;
     }
 
-    /** Writes the least significant 1 to 8 bytes. */
+    /** Writes the least significant 0 to 8 bytes. */
     void writeLowBytes(long value, int count) {
         reserve(Long.BYTES);
         LONG.set(bytes, size, value << (Long.SIZE - Byte.SIZE * count));

@@ -194,14 +194,38 @@ public final class KeyCodec {
     }
 
     private static void writeInteger(ByteWriter out, long value) {
-        if (value >= 0 && value < SMALL_INTEGERS) {
-            out.writeByte(SMALL_INTEGER + (int) value);
-            return;
-        }
-        int length = Long.BYTES - Long.numberOfLeadingZeros((value < 0 ? ~value : value) | 1) / Byte.SIZE;
-        out.writeByte(value < 0 ? SMALL_INTEGER - length : LAST_SMALL_INTEGER + length);
-        out.writeLowBytes(value, length);
-    }
+int length = lengthOf(value);
+out.writeByte(tagOf(value, length));
+out.writeLowBytes(value, length);
+}
+
+/** How many bytes follow an integer's tag. */
+private static int lengthOf(long value) {
+return (value & -SMALL_INTEGERS) == 0 ? 0 : Long.BYTES - Long.numberOfLeadingZeros((value ^ (value >> 63)) | 1) / Byte.SIZE;
+}
+
+private static int tagOf(long value, int length) {
+return length == 0 ? SMALL_INTEGER + (int) value : value < 0 ? SMALL_INTEGER - length : LAST_SMALL_INTEGER + length;
+}
+
+/** Adds each value's bytes to its row's {@link KeyHash} without writing them, if the form is a common one. */
+public static boolean tryAddToHashes(LongForm form, long[] values, long[] states) {
+if (form != LongForm.INTEGER && form != LongForm.DATE && form != LongForm.TIMESTAMP) {
+return false;
+}
+for (int row = 0; form != LongForm.INTEGER && row < states.length; row++) {
+states[row] = KeyHash.add(states[row], form == LongForm.DATE ? DATE : TIMESTAMP);
+}
+for (int row = 0; row < states.length; row++) {
+int length = lengthOf(values[row]);
+long state = KeyHash.add(states[row], tagOf(values[row], length));
+for (int shift = Byte.SIZE * (length - 1); shift >= 0; shift -= Byte.SIZE) {
+state = KeyHash.add(state, (int) (values[row] >>> shift));
+}
+states[row] = state;
+}
+return true;
+}
 
     private static long readInteger(ByteReader in, int mask) {
         return readInteger(in, in.readByte() ^ mask, mask);

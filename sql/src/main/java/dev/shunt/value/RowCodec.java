@@ -101,7 +101,7 @@ public final class RowCodec {
     public static void write(ByteWriter out, LongForm form, long bits) {
         if (form == LongForm.INTEGER) {
             writeInteger(out, bits);
-        } else if (form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE) {
+        } else if (isCompact(form, bits)) {
             out.writeByte(NUMERIC_OF_SCALE + form.scale());
             out.writeSignedVarLong(bits);
         } else if (form == LongForm.TIMESTAMP) {
@@ -187,7 +187,24 @@ public final class RowCodec {
         return length < 0 ? UNDECIDED : length - text.length();
     }
 
-    public static void skip(ByteReader in) {
+    /** Compares the bytes that would be written for two longs. Gives {@link #UNDECIDED} unless they are integers or compact numerics. */
+public static int compare(LongForm form, long left, long right) {
+if (form == LongForm.INTEGER) {
+int byTag = tagOf(left) - tagOf(right);
+return byTag != 0 ? byTag : ByteWriter.compareSignedVarLongs(left, right);
+}
+return isCompact(form, left) && isCompact(form, right) ? ByteWriter.compareSignedVarLongs(left, right) : UNDECIDED;
+}
+
+private static boolean isCompact(LongForm form, long bits) {
+return form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE;
+}
+
+private static int tagOf(long integer) {
+return integer >= 0 && integer < TAGS - SMALL_INTEGER ? SMALL_INTEGER + (int) integer : INTEGER;
+}
+
+public static void skip(ByteReader in) {
         int tag = in.readByte();
         if (tag >= SMALL_INTEGER) {
             return;
@@ -215,10 +232,9 @@ public final class RowCodec {
     }
 
     private static void writeInteger(ByteWriter out, long value) {
-        if (value >= 0 && value < TAGS - SMALL_INTEGER) {
-            out.writeByte(SMALL_INTEGER + (int) value);
-        } else {
-            out.writeByte(INTEGER);
+        int tag = tagOf(value);
+out.writeByte(tag);
+if (tag == INTEGER) {
             out.writeSignedVarLong(value);
         }
     }

@@ -32,7 +32,7 @@ record NewExtremes(
         int[] keyOfRow = cursor.keyIndexes();
         int direction = parts.kindOfColumn(column) == Accumulator.Kind.MAXIMUM ? -1 : 1;
         // Among the old values, then the additions, then those that are probed.
-        int[] places = Arrays.copyOf(Vectors.ascending(size), size);
+        int[] places = Vectors.newAscending(size);
         var doubtful = new int[size];
         int count = 0;
         for (int row = 0; row < first.size(); row++) {

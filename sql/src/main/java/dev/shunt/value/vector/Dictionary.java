@@ -103,29 +103,40 @@ final class Dictionary {
         return source == other && renumbered == null;
     }
 
-    /** The code of an entry of another dictionary, which is short. */
-    int codeOf(Object[] other, int code) {
-        if (shares(other)) {
-            return code;
-        }
-        if (source != other) {
-            source = other;
-            renumbered = new int[other.length];
-        }
-        if (renumbered[code] == 0) {
-            renumbered[code] = codeOf(other[code]) + 1;
-        }
-        return renumbered[code] - 1;
-    }
+    /** The code of an entry of another dictionary, which is short, and which this one does not {@linkplain #shares share}. */
+int codeOf(Object[] other, int code) {
+return source == other && renumbered[code] != 0 ? renumbered[code] - 1 : renumber(other, code);
+}
+
+private int renumber(Object[] other, int code) {
+if (source != other) {
+source = other;
+renumbered = new int[other.length];
+}
+renumbered[code] = codeOf(other[code]) + 1;
+return renumbered[code] - 1;
+}
 
     /** Puts the codes of some rows, given as to {@link VectorBuilder}, into {@code codes} from {@code offset} on. */
     void add(Vector.Coded vector, int[] rows, int from, int until, int[] codes, int offset) {
         Object[] entries = vector.dictionary();
-        boolean repeats = 5L * entries.length <= 4L * (until - from) || entries == source;
-        for (int index = from; index < until; index++) {
-            int code = vector.codes()[rows == null ? index : rows[index]];
-            codes[offset + index - from] = repeats ? codeOf(entries, code) : append(entries[code]);
-        }
+int[] old = vector.codes();
+int end = offset + until - from;
+if (rows == null) {
+System.arraycopy(old, from, codes, offset, until - from);
+}
+for (int index = from; rows != null && index < until; index++) {
+codes[offset + index - from] = old[rows[index]];
+}
+if (5L * entries.length > 4L * (until - from) && entries != source) {
+for (int row = offset; row < end; row++) {
+codes[row] = append(entries[codes[row]]);
+}
+} else if (!shares(entries)) {
+for (int row = offset; row < end; row++) {
+codes[row] = codeOf(entries, codes[row]);
+}
+}
     }
 
     /** Looks up the values of the rows from one up to another, and gives their codes. */

@@ -17,7 +17,13 @@ public final class KeyOrder {
                 : compare(longs.form(), longs.values()[leftRow], right, rightRow);
     }
 
-    static int compare(LongForm form, long bits, Vector right, int rightRow) {
+    /** All ones if the first is less, and else 0, with no branch that could be mispredicted. */
+public static int lessMask(long first, long second) {
+long difference = first - second;
+return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> (Long.SIZE - 1));
+}
+
+static int compare(LongForm form, long bits, Vector right, int rightRow) {
         Vector.Longs longs = Vectors.longsOf(right);
         if (longs == null || longs.form() != form) {
             return compare(form.toValue(bits), right, rightRow);

@@ -78,15 +78,19 @@ public final class PackedColumns implements SortedColumns {
 
     private void open(int column) {
         if (column != openColumn) {
-            openColumn = column;
-            values = null;
-            start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
-            kind = bytes[start - 1] & 0xFF;
-            if (kind != PLAIN) {
-                integers.at(start);
-            }
-        }
-    }
+moveTo(column);
+}
+}
+
+private void moveTo(int column) {
+openColumn = column;
+values = null;
+start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
+kind = bytes[start - 1] & 0xFF;
+if (kind != PLAIN) {
+integers.at(start);
+}
+}
 
     private boolean isCoded() {
         return kind >= COMMON && kind <= PLAIN;
@@ -99,16 +103,10 @@ public final class PackedColumns implements SortedColumns {
     }
 
     @Override
-    public long getLong(int column, int row) {
-        open(column);
-        return integers.get(row);
-    }
-
-    @Override
-    public int ceiling(int column, int from, int until, long value) {
-        open(column);
-        return integers.ceiling(from, until, value);
-    }
+    public long find(int column, int from, int until, long value) {
+open(column);
+return integers.find(from, until, value);
+}
 
     @Override
     public int compare(int column, int row, Vector other, int otherRow) {
@@ -249,9 +247,11 @@ public final class PackedColumns implements SortedColumns {
             Dictionary dictionary = into.dictionary();
             boolean same = dictionary.shares(values);
             int[] codes = into.codes();
-            for (int shift = into.advance(until - index) - index; index < until; index++) {
-                codes[shift + index] = same ? code(rows, index) : dictionary.codeOf(values, code(rows, index));
-            }
+            int first = into.advance(until - index);
+integers.read(rows, index, until, codes, first);
+for (int row = first; !same && row < first + until - index; row++) {
+codes[row] = dictionary.codeOf(values, codes[row]);
+}
         }
     }
 

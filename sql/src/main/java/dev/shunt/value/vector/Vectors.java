@@ -18,8 +18,17 @@ public final class Vectors {
 
     /** An array that starts with the numbers from 0 up to {@code count}. It may be shared, and must not be changed. */
     public static int[] ascending(int count) {
-        return count <= ASCENDING.length ? ASCENDING : IntStream.range(0, count).toArray();
-    }
+        return count <= ASCENDING.length ? ASCENDING : newAscending(count);
+}
+
+/** Just those numbers, in an array that is the caller's. */
+public static int[] newAscending(int count) {
+int[] numbers = Arrays.copyOf(ASCENDING, count);
+for (int index = ASCENDING.length; index < count; index++) {
+numbers[index] = index;
+}
+return numbers;
+}
 
     /** So many NULLs. */
     public static Vector nulls(int count) {
