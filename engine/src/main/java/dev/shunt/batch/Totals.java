@@ -14,20 +14,25 @@ import java.util.Arrays;
 public final class Totals {
     public static final Vector ZEROS = Vector.repeating(0L);
 
-    private Totals() {}
+    private static final long[] ONES = ((Vector.Longs) Vector.repeating(1L)).values();
+
+private Totals() {}
 
     /** Each amount times its weight, with zero for NULL. */
     public static Vector weighted(Vector amounts, long[] weights, int size) {
         Vector.Longs longs = toLongs(amounts, size);
-        if (longs != null) {
-            var products = new long[size];
-            boolean exact = true;
-            for (int row = 0; row < size; row++) {
-                long amount = longs.isNull(row) ? 0 : longs.values()[row];
-                products[row] = amount * weights[row];
-                exact &= Math.multiplyHigh(amount, weights[row]) == products[row] >> (Long.SIZE - 1);
-            }
-            if (exact) {
+        if (longs != null && Arrays.equals(weights, 0, size, ONES, 0, Math.min(size, ONES.length))) {
+return new Vector.Longs(longs.form(), Vectors.zeroForNull(longs, size), null);
+}
+if (longs != null) {
+var products = new long[size];
+            long[] values = Vectors.zeroForNull(longs, size);
+long overflows = 0;
+for (int row = 0; row < size; row++) {
+products[row] = values[row] * weights[row];
+overflows |= Math.multiplyHigh(values[row], weights[row]) ^ (products[row] >> (Long.SIZE - 1));
+}
+if (overflows == 0) {
                 return new Vector.Longs(longs.form(), products, null);
             }
         }
@@ -91,11 +96,17 @@ public final class Totals {
 
     /** Sets the flag of each row whose amount is not zero. */
     public static void flagNonZero(Vector amounts, boolean[] flags) {
-        for (int row = 0; row < flags.length; row++) {
-            flags[row] |= amounts instanceof Vector.Longs longs
-                    ? longs.values()[row] != 0
-                    : exact(amounts.get(row)).signum() != 0;
-        }
+        if (amounts instanceof Vector.Longs longs) {
+long[] values = longs.values();
+for (int row = 0; row < flags.length; row++) {
+// The compiler tests an int without a branch, but not a long.
+flags[row] |= (int) (values[row] | values[row] >>> Integer.SIZE) != 0;
+}
+return;
+}
+for (int row = 0; row < flags.length; row++) {
+flags[row] |= exact(amounts.get(row)).signum() != 0;
+}
     }
 
     /** Takes a Long, a BigDecimal or null. */

@@ -1,5 +1,6 @@
 package dev.shunt.expression;
 
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
@@ -20,14 +21,16 @@ final class LogicKernels {
     static final int EQUAL = 2;
     static final int GREATER = 4;
 
-    private LogicKernels() {}
+    private static final long[] ALL_TRUE = Vectors.truths(Vector.repeating(true), Vector.MOST_ROWS);
+
+private LogicKernels() {}
 
     static KernelOperands.Factory comparison(int outcomes) {
         KernelOperands.Binary test = (left, right, size) -> compare(outcomes, left, right, size);
         return o -> Objects.requireNonNullElseGet(TimeKernels.comparison(o, test), () -> o.binary(test));
     }
 
-    @SuppressWarnings("CompareToZero") // Long.compare gives -1, 0 or 1, which picks a bit without a branch.
+    
     static Longs compare(int outcomes, Vector one, Vector other, int size) {
         Longs left = Vectors.longsOf(one);
         Longs right = Vectors.longsOf(other);
@@ -44,7 +47,8 @@ final class LogicKernels {
         }
         var results = new long[size];
         for (int row = 0; row < size; row++) {
-            results[row] = (outcomes >> (1 + Long.compare(first[row], second[row]))) & 1;
+            int order = KeyOrder.lessMask(first[row], second[row]) - KeyOrder.lessMask(second[row], first[row]);
+results[row] = (outcomes >> (1 + order)) & 1;
         }
         return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
     }
@@ -107,18 +111,19 @@ final class LogicKernels {
             boolean[] unknown = null;
             for (Lazy each : operands) {
                 Vector operand = each.where(batch, row -> decided[row] == 0);
-                if (operand instanceof Longs longs && longs.nulls() == null) {
-                    long[] values = longs.values();
-                    for (int row = 0; row < size; row++) {
-                        decided[row] |= values[row] ^ flip;
-                    }
-                    continue;
-                }
-                unknown = unknown == null ? new boolean[size] : unknown;
-                for (int row = 0; row < size; row++) {
-                    unknown[row] |= operand.isNull(row);
-                    decided[row] |= !operand.isNull(row) && operand.isTrue(row) == deciding ? 1 : 0;
-                }
+                long[] truths = Vectors.truths(operand, size);
+boolean[] nulls = nullsOf(operand, size);
+if (nulls == null) {
+for (int row = 0; row < size; row++) {
+decided[row] |= truths[row] ^ flip;
+}
+continue;
+}
+unknown = unknown == null ? new boolean[size] : unknown;
+for (int row = 0; row < size; row++) {
+unknown[row] |= nulls[row];
+decided[row] |= truths[row] ^ (flip & ~(nulls[row] ? 1 : 0));
+}
             }
             for (int row = 0; unknown != null && row < size; row++) {
                 unknown[row] &= decided[row] == 0;
@@ -175,10 +180,10 @@ final class LogicKernels {
     static Kernel isNull(KernelOperands o) {
         Kernel operand = o.get(0);
         return batch -> {
-            Vector value = operand.apply(batch);
-            var results = new long[batch.size()];
-            for (int row = 0; row < results.length; row++) {
-                results[row] = value.isNull(row) ? 1 : 0;
+            boolean[] nulls = nullsOf(operand.apply(batch), batch.size());
+var results = new long[batch.size()];
+for (int row = 0; nulls != null && row < results.length; row++) {
+results[row] = nulls[row] ? 1 : 0;
             }
             return new Longs(LongForm.BOOLEAN, results, null);
         };
@@ -216,17 +221,11 @@ final class LogicKernels {
     /** Lists the rows that have no place yet and meet the condition, if there is one. Returns how many they are. */
     private static int openRowsWhere(Vector condition, int[] places, int[] rows) {
         int count = 0;
-        if (condition instanceof Longs(LongForm _, long[] truths, boolean[] nulls)) {
-            for (int row = 0; row < rows.length; row++) {
-                rows[count] = row;
-                count += (places[row] >>> 31) & (int) truths[row] & (nulls != null && nulls[row] ? 0 : 1);
-            }
-            return count;
-        }
-        for (int row = 0; row < rows.length; row++) {
-            rows[count] = row;
-            count += (places[row] >>> 31) & (condition == null || condition.isTrue(row) ? 1 : 0);
-        }
+        long[] truths = condition == null ? ALL_TRUE : Vectors.truths(condition, rows.length);
+for (int row = 0; row < rows.length; row++) {
+rows[count] = row;
+count += (places[row] >>> 31) & (int) truths[row];
+}
         return count;
     }
 
@@ -278,11 +277,12 @@ final class LogicKernels {
 
     /** NULL loses. Of equal values the first wins, which shows in a numeric's scale. */
     static Vector extreme(int better, Vector best, Vector next, int size) {
-        Longs wins = compare(better, next, best, size);
-        var replaced = new boolean[size];
-        for (int row = 0; row < size; row++) {
-            replaced[row] = wins.isTrue(row) || best.isNull(row);
-        }
+        long[] wins = Vectors.truths(compare(better, next, best, size), size);
+boolean[] nulls = nullsOf(best, size);
+boolean[] replaced = nulls == null ? new boolean[size] : Arrays.copyOf(nulls, size);
+for (int row = 0; row < size; row++) {
+replaced[row] |= (int) wins[row] != 0;
+}
         return pick(replaced, next, best, size);
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.expression.vector;
 
+import java.util.IdentityHashMap;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
@@ -20,7 +21,10 @@ import java.util.function.Supplier;
  */
 public final class VectorCompiler {
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
-    private final Set<Call> cheap = new HashSet<>();
+    /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */
+private final IdentityHashMap<Expression, VectorEvaluator> met = new IdentityHashMap<>();
+
+private final Set<VectorEvaluator> dear = new HashSet<>();
     private final Meter meter;
 
     /** Runs each call that is computed row by row, once its arguments are there. */
@@ -42,12 +46,13 @@ public final class VectorCompiler {
     }
 
     public VectorEvaluator compile(Expression expression) {
-        VectorEvaluator evaluator = compiled.get(expression);
-        if (evaluator == null) {
-            evaluator = compileAnew(expression);
-            compiled.put(expression, evaluator);
-        }
-        return evaluator;
+        VectorEvaluator evaluator = met.containsKey(expression) ? met.get(expression) : compiled.get(expression);
+if (evaluator == null) {
+evaluator = compileAnew(expression);
+compiled.put(expression, evaluator);
+}
+met.put(expression, evaluator);
+return evaluator;
     }
 
     private VectorEvaluator compileAnew(Expression expression) {
@@ -58,31 +63,28 @@ public final class VectorCompiler {
             Vector constant = Vector.repeating(Evaluator.lenient(expression).evaluate(new Object[0]));
             return _ -> constant;
         }
-        Function<Batch, Vector> computation = compileCall(call)::evaluate;
-        return batch -> batch.remember(computation);
-    }
-
-    private VectorEvaluator compileCall(Call call) {
         if (RowByRow.isBestTakenWhole(call)) {
-            if (isOnlyLogic(call)) {
-                cheap.add(call);
-            }
-            return RowByRow.whole(call, meter);
-        }
-        var operands = new OperandCompiler();
-        Kernel kernel = Kernel.of(call, operands);
-        VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
-        if (kernel == null) {
-            return byRow;
-        }
-        if (operands.allCheap) {
-            cheap.add(call);
-        }
-        return batch -> {
-            Vector result = kernel.apply(batch);
-            return result == null ? byRow.evaluate(batch) : result;
-        };
-    }
+return remembered(RowByRow.whole(call, meter)::evaluate, isOnlyLogic(call));
+}
+var operands = new OperandCompiler();
+Kernel kernel = Kernel.of(call, operands);
+VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
+if (kernel == null) {
+return remembered(byRow::evaluate, false);
+}
+return remembered(batch -> {
+Vector result = kernel.apply(batch);
+return result == null ? byRow.evaluate(batch) : result;
+}, operands.allCheap);
+}
+
+private VectorEvaluator remembered(Function<Batch, Vector> computation, boolean cheap) {
+VectorEvaluator evaluator = batch -> batch.remember(computation);
+if (!cheap) {
+dear.add(evaluator);
+}
+return evaluator;
+}
 
     private static boolean isOnlyLogic(Expression part) {
         return !(part instanceof Call call)
@@ -107,10 +109,7 @@ public final class VectorCompiler {
 
         @Override
         public boolean isCheap(Expression expression) {
-            VectorCompiler.this.compile(expression);
-            return !(expression instanceof Call call)
-                    || cheap.contains(call)
-                    || Expressions.columns(call).isEmpty();
+            return !dear.contains(VectorCompiler.this.compile(expression));
         }
     }
 }

@@ -119,11 +119,12 @@ public final class Batch {
 
     /** The rows for which a condition is TRUE. */
     public Batch where(Vector condition) {
-        var wanted = new int[size];
+        long[] truths = Vectors.truths(condition, size);
+var wanted = new int[size];
         int count = 0;
         for (int row = 0; row < size; row++) {
             wanted[count] = row;
-            count += condition.isTrue(row) ? 1 : 0;
+            count += (int) truths[row];
         }
         return select(wanted, count);
     }

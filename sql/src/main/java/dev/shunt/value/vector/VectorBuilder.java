@@ -93,17 +93,35 @@ public final class VectorBuilder {
             copyLongs(other, rows, from, until);
         } else if (vector instanceof Vector.Decimals other && amounts) {
             add(other.values(), rows, from, until);
-        } else if (vector instanceof Vector.Decimals other
-                && hasOrTakesForm(other.values().form())) {
-            startScales();
-            for (int index = from; index < until; index++) {
-                scales[size + index - from] = other.scales()[rows == null ? index : rows[index]];
-            }
-            copyLongs(other.values(), rows, from, until);
-        } else {
-            addEach(vector, rows, from, until);
-        }
-    }
+        } else if (vector instanceof Vector.Coded other && other.dictionary().length == 1 && other.dictionary()[0] == null) {
+addNulls(until - from);
+} else if (!tryAddDecimals(vector, rows, from, until)) {
+addEach(vector, rows, from, until);
+}
+}
+
+/** For numerics whose scales differ from each other's, or from those so far. */
+private boolean tryAddDecimals(Vector vector, int[] rows, int from, int until) {
+Vector.Longs numbers = Vectors.longsOf(vector);
+if (numbers == null || !(hasOrTakesForm(numbers.form()) || (form != null && tryShareScale(numbers.form())))) {
+return false;
+}
+int first = size;
+copyLongs(numbers, rows, from, until);
+if (!tryRescale(first, form.scale() - numbers.form().scale())) {
+size = first;
+return false;
+}
+if (vector instanceof Vector.Decimals decimals) {
+startScales();
+for (int index = from; index < until; index++) {
+scales[first + index - from] = decimals.scales()[rows == null ? index : rows[index]];
+}
+} else if (scales != null) {
+Arrays.fill(scales, first, size, (byte) numbers.form().scale());
+}
+return true;
+}
 
     private void addEach(Vector vector, int[] rows, int from, int until) {
         for (int index = from; index < until; index++) {
@@ -156,48 +174,53 @@ public final class VectorBuilder {
 
     /** Fails, and changes no value, if longs cannot hold this one beside the others. */
     private boolean tryAdd(LongForm its, long bits) {
-        long stored = bits;
-        if (!hasOrTakesForm(its)) {
-            int more = its.scale() - form.scale();
-            if (!isDecimal(its) || !isDecimal(form) || !(more > 0 ? tryRescaleAll(more) : canRescale(bits, -more))) {
-                return false;
-            }
-            if (!amounts) {
-                startScales();
-            }
-            form = its.number() > form.number() ? its : form;
-            stored = more >= 0 || bits == 0 ? bits : bits * Numerics.powerOfTen(-more);
-        }
-        if (scales != null) {
-            scales[size] = (byte) its.scale();
-        }
-        longs[size++] = stored;
-        return true;
-    }
+        if (!hasOrTakesForm(its) && !tryShareScale(its)) {
+return false;
+}
+longs[size++] = bits;
+if (!tryRescale(size - 1, form.scale() - its.scale())) {
+size--;
+return false;
+}
+if (scales != null) {
+scales[size - 1] = (byte) its.scale();
+}
+return true;
+}
+
+/** Brings the values so far to a scale that is at least that of another form. */
+private boolean tryShareScale(LongForm its) {
+if (!isDecimal(its) || !isDecimal(form) || !tryRescale(0, its.scale() - form.scale())) {
+return false;
+}
+if (!amounts) {
+startScales();
+}
+form = its.number() > form.number() ? its : form;
+return true;
+}
 
     private boolean isDecimal(LongForm its) {
         return its.kind() == LongForm.Kind.NUMERIC || (amounts && its == LongForm.INTEGER);
     }
 
-    private static boolean canRescale(long digits, int more) {
-        if (digits == 0 || more >= Numerics.COMPACT_DIGITS) {
-            return digits == 0;
-        }
-        long factor = Numerics.powerOfTen(more);
-        return Math.multiplyHigh(digits, factor) == (digits * factor) >> (Long.SIZE - 1);
-    }
-
-    private boolean tryRescaleAll(int more) {
-        for (int row = 0; row < size; row++) {
-            if (!canRescale(longs[row], more) && (nulls == null || !nulls[row])) {
-                return false;
-            }
-        }
-        for (int row = 0; row < size && more < Numerics.COMPACT_DIGITS; row++) {
-            longs[row] *= Numerics.powerOfTen(more);
-        }
-        return true;
-    }
+    /** Gives the values from one row on more decimals. It changes none unless all fit. */
+private boolean tryRescale(int first, int more) {
+if (more <= 0) {
+return true;
+}
+long factor = more < Numerics.COMPACT_DIGITS ? Numerics.powerOfTen(more) : 0;
+long limit = factor == 0 ? 0 : Long.MAX_VALUE / factor;
+for (int row = first; row < size; row++) {
+if ((longs[row] > limit || longs[row] < -limit) && (nulls == null || !nulls[row])) {
+return false;
+}
+}
+for (int row = first; row < size; row++) {
+longs[row] *= factor;
+}
+return true;
+}
 
     private void startScales() {
         if (scales == null) {

@@ -55,7 +55,30 @@ return numbers;
         return vector instanceof Vector.Decimals decimals ? decimals.values() : null;
     }
 
-    /** The first {@code size} values, with NULL in the rows that are flagged. The flags must not be changed afterwards. */
+    /** For each row, 1 if a condition is TRUE, and 0 if it is FALSE or NULL. The array may be the vector's own. */
+public static long[] truths(Vector condition, int size) {
+if (condition instanceof Vector.Longs longs) {
+return zeroForNull(longs, size);
+}
+var truths = new long[size];
+for (int row = 0; row < size; row++) {
+truths[row] = condition.isTrue(row) ? 1 : 0;
+}
+return truths;
+}
+
+/** The array may be the vector's own. */
+public static long[] zeroForNull(Vector.Longs vector, int size) {
+long[] values = vector.values();
+boolean[] nulls = vector.nulls();
+long[] results = nulls == null ? values : new long[size];
+for (int row = 0; nulls != null && row < size; row++) {
+results[row] = values[row] & ((nulls[row] ? 1 : 0) - 1);
+}
+return results;
+}
+
+/** The first {@code size} values, with NULL in the rows that are flagged. The flags must not be changed afterwards. */
     public static Vector nullWhere(boolean[] flags, Vector vector, int size) {
         return switch (vector) {
             case Vector.Longs(LongForm form, long[] values, boolean[] nulls) -> {
