@@ -1,12 +1,11 @@
 package dev.shunt.batch;
 
+import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.KeyHash;
-import java.util.Arrays;
-import dev.shunt.dataflow.Partitioner;
-import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -199,36 +198,42 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
     public int[] shardsOf(WeightedBatch rows, int shardCount) {
         var shards = new int[rows.size()];
         if (shardCount == 1 || shards.length == 0) {
-return shards;
-}
-var hashes = new long[shards.length];
-Arrays.fill(hashes, KeyHash.START);
-for (int part = 0; part < partitionWidth; part++) {
-addToHashes(order.parts().get(part), rows, hashes);
-}
-for (int row = 0; row < shards.length; row++) {
-shards[row] = KeyHash.shardOf(KeyHash.finish(hashes[row]), shardCount);
-}
-return shards;
-}
+            return shards;
+        }
+        var hashes = new long[shards.length];
+        Arrays.fill(hashes, KeyHash.START);
+        for (int part = 0; part < partitionWidth; part++) {
+            addToHashes(order.parts().get(part), rows, hashes);
+        }
+        for (int row = 0; row < shards.length; row++) {
+            shards[row] = KeyHash.shardOf(KeyHash.finish(hashes[row]), shardCount);
+        }
+        return shards;
+    }
 
-private static void addToHashes(RowOrder.Part part, WeightedBatch rows, long[] hashes) {
-if (part instanceof RowOrder.Key key && !key.descending() && rows.columns()[key.column()] instanceof Vector.Longs longs && longs.nulls() == null && KeyCodec.tryAddToHashes(longs.form(), longs.values(), hashes)) {
-return;
-}
-var bytes = new ByteWriter();
-Vector values = part.column() < 0 ? null : rows.columns()[part.column()];
-long previous = 0;
-for (int row = 0; row < hashes.length; row++) {
-// Neighbours often have the same key.
-if (row > 0 && hashes[row] == previous && (values == null || ValueOrder.isIdentical(values, row - 1, row))) {
-hashes[row] = hashes[row - 1];
-} else {
-previous = hashes[row];
-bytes.reset();
-part.write(rows, row, bytes);
-hashes[row] = KeyHash.add(previous, bytes.array(), 0, bytes.size());
-}
-}
-}
+    private static void addToHashes(RowOrder.Part part, WeightedBatch rows, long[] hashes) {
+        if (part instanceof RowOrder.Key key
+                && !key.descending()
+                && rows.columns()[key.column()] instanceof Vector.Longs longs
+                && longs.nulls() == null
+                && KeyCodec.tryAddToHashes(longs.form(), longs.values(), hashes)) {
+            return;
+        }
+        var bytes = new ByteWriter();
+        Vector values = part.column() < 0 ? null : rows.columns()[part.column()];
+        long previous = 0;
+        for (int row = 0; row < hashes.length; row++) {
+            // Neighbours often have the same key.
+            if (row > 0
+                    && hashes[row] == previous
+                    && (values == null || ValueOrder.isIdentical(values, row - 1, row))) {
+                hashes[row] = hashes[row - 1];
+            } else {
+                previous = hashes[row];
+                bytes.reset();
+                part.write(rows, row, bytes);
+                hashes[row] = KeyHash.add(previous, bytes.array(), 0, bytes.size());
+            }
+        }
+    }
 }

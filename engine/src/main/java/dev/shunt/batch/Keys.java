@@ -2,7 +2,6 @@ package dev.shunt.batch;
 
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -136,9 +135,9 @@ public final class Keys {
         int count = size();
         for (Vector column : columns()) {
             if (column instanceof Vector.Longs longs && longs.nulls() == null) {
-continue;
-}
-int before = count;
+                continue;
+            }
+            int before = count;
             count = 0;
             for (int index = 0; index < before; index++) {
                 kept[count] = kept[index];

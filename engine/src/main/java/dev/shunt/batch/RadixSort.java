@@ -86,17 +86,17 @@ final class RadixSort {
         int left = middle - 1;
         int right = until - middle - 1;
         // Where few go among many, a branch is mostly predicted, and is quicker than arithmetic.
-for (boolean few = 6L * right < middle - from; few && right >= 0; right--) {
-long key = spareKeys[right];
-for (; left >= from && keys[left] > key; left--) {
-keys[left + right + 1] = keys[left];
-indexes[left + right + 1] = indexes[left];
-}
-keys[left + right + 1] = key;
-indexes[left + right + 1] = spareIndexes[right];
-}
-while (left >= from && right >= 0) {
-long leftKey = keys[left];
+        for (boolean few = 6L * right < middle - from; few && right >= 0; right--) {
+            long key = spareKeys[right];
+            for (; left >= from && keys[left] > key; left--) {
+                keys[left + right + 1] = keys[left];
+                indexes[left + right + 1] = indexes[left];
+            }
+            keys[left + right + 1] = key;
+            indexes[left + right + 1] = spareIndexes[right];
+        }
+        while (left >= from && right >= 0) {
+            long leftKey = keys[left];
             long rightKey = spareKeys[right];
             int takesLeft = leftKey > rightKey ? 1 : 0;
             keys[left + right + 1] = Math.max(leftKey, rightKey);

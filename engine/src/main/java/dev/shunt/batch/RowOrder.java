@@ -160,11 +160,11 @@ public record RowOrder(List<Part> parts) {
     }
 
     /** From ranks by the first {@code width} parts, which may have gaps, to ranks by all, which have none. */
-public Ranks refine(int[] ranks, int width, WeightedBatch rows) {
-return RowSorter.refine(rows, this, ranks, width);
-}
+    public Ranks refine(int[] ranks, int width, WeightedBatch rows) {
+        return RowSorter.refine(rows, this, ranks, width);
+    }
 
-/** Those that a position is made of. */
+    /** Those that a position is made of. */
     public BitSet columns() {
         return columns(parts.size());
     }

@@ -24,16 +24,16 @@ final class RowSorter {
     private final WeightedBatch rows;
     private final Vector[] valuesOfPart;
     /** A part's longs, if it has those and no NULL. */
-private final long[][] longsOfPart;
+    private final long[][] longsOfPart;
 
-private final List<RowOrder.Part> parts;
+    private final List<RowOrder.Part> parts;
     private final int[] order;
 
     /** Whether the row at a place in the order has the position of the one before it. */
     private final boolean[] repeats;
 
     private final long[] keys;
-private final RadixSort radix;
+    private final RadixSort radix;
 
     private RowSorter(WeightedBatch rows, RowOrder by) {
         this.rows = rows;
@@ -41,14 +41,14 @@ private final RadixSort radix;
         valuesOfPart = by.valuesOfParts(parts.size(), rows);
         order = Vectors.newAscending(rows.size());
         repeats = new boolean[rows.size()];
-longsOfPart = new long[valuesOfPart.length][];
-for (int part = 0; part < valuesOfPart.length; part++) {
-if (valuesOfPart[part] instanceof Vector.Longs longs && longs.nulls() == null) {
-longsOfPart[part] = longs.values();
-}
-}
+        longsOfPart = new long[valuesOfPart.length][];
+        for (int part = 0; part < valuesOfPart.length; part++) {
+            if (valuesOfPart[part] instanceof Vector.Longs longs && longs.nulls() == null) {
+                longsOfPart[part] = longs.values();
+            }
+        }
         keys = new long[rows.size()];
-radix = new RadixSort(keys, order);
+        radix = new RadixSort(keys, order);
     }
 
     /** The ranks have no gaps. */
@@ -58,20 +58,18 @@ radix = new RadixSort(keys, order);
         return sorter.ranks();
     }
 
-    
-
     /** The same for rows of which the ranks by the first {@code width} parts are known. Those may have gaps. */
-static Ranks refine(WeightedBatch rows, RowOrder by, int[] ranks, int width) {
-var sorter = new RowSorter(rows, by);
-for (int row = 0; row < rows.size(); row++) {
-sorter.keys[row] = ranks[row];
-}
-sorter.radix.sort(0, rows.size());
-sorter.sortTies(0, rows.size(), width, 0);
-return sorter.ranks();
-}
+    static Ranks refine(WeightedBatch rows, RowOrder by, int[] ranks, int width) {
+        var sorter = new RowSorter(rows, by);
+        for (int row = 0; row < rows.size(); row++) {
+            sorter.keys[row] = ranks[row];
+        }
+        sorter.radix.sort(0, rows.size());
+        sorter.sortTies(0, rows.size(), width, 0);
+        return sorter.ranks();
+    }
 
-private Ranks ranks() {
+    private Ranks ranks() {
         var ranks = new int[order.length];
         int count = 0;
         for (int place = 0; place < order.length; place++) {
@@ -118,10 +116,12 @@ private Ranks ranks() {
     }
 
     private boolean isConstant(int from, int until, int part) {
-Vector values = valuesOfPart[part];
-long[] longs = longsOfPart[part];
-for (int place = until - 1; values != null && place > from; place--) {
-if (longs != null ? longs[order[from]] != longs[order[place]] : !ValueOrder.equal(parts.get(part), values, order[from], order[place])) {
+        Vector values = valuesOfPart[part];
+        long[] longs = longsOfPart[part];
+        for (int place = until - 1; values != null && place > from; place--) {
+            if (longs != null
+                    ? longs[order[from]] != longs[order[place]]
+                    : !ValueOrder.equal(parts.get(part), values, order[from], order[place])) {
                 return false;
             }
         }
@@ -137,9 +137,9 @@ if (longs != null ? longs[order[from]] != longs[order[place]] : !ValueOrder.equa
                 return part;
             }
             Vector column = valuesOfPart[part];
-boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof RowOrder.Key);
-            int bits = column instanceof Vector.Coded coded
-                    ? (until - from == order.length ? packRanks(coded, key, free) : -1)
+            boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof RowOrder.Key);
+            int bits = Vectors.longsOf(column) == null
+                    ? (until - from == order.length ? packRanks(column, key, free) : -1)
                     : packLongs(Vectors.longsOf(column), key, isLast, from, until, free);
             if (bits < 0) {
                 return part;
@@ -191,7 +191,7 @@ boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof Ro
     }
 
     /** Likewise for all rows of a column whose values repeat. Only its distinct values are encoded. */
-    private int packRanks(Vector.Coded column, RowOrder.Key key, int free) {
+    private int packRanks(Vector column, RowOrder.Key key, int free) {
         if (free == 0 || !Vectors.repeats(column, order.length)) {
             return -1;
         }
@@ -258,7 +258,9 @@ boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof Ro
         for (int part = firstPart; part < valuesOfPart.length; part++) {
             Vector values = valuesOfPart[part];
             long[] longs = longsOfPart[part];
-if (longs != null ? longs[first] != longs[second] : values != null && !ValueOrder.isIdentical(values, first, second)) {
+            if (longs != null
+                    ? longs[first] != longs[second]
+                    : values != null && !ValueOrder.isIdentical(values, first, second)) {
                 int result = ValueOrder.compare(parts.get(part), values, first, values, second);
                 if (result != 0) {
                     return result;

@@ -16,23 +16,23 @@ public final class Totals {
 
     private static final long[] ONES = ((Vector.Longs) Vector.repeating(1L)).values();
 
-private Totals() {}
+    private Totals() {}
 
     /** Each amount times its weight, with zero for NULL. */
     public static Vector weighted(Vector amounts, long[] weights, int size) {
         Vector.Longs longs = toLongs(amounts, size);
         if (longs != null && Arrays.equals(weights, 0, size, ONES, 0, Math.min(size, ONES.length))) {
-return new Vector.Longs(longs.form(), Vectors.zeroForNull(longs, size), null);
-}
-if (longs != null) {
-var products = new long[size];
+            return new Vector.Longs(longs.form(), Vectors.zeroForNull(longs, size), null);
+        }
+        if (longs != null) {
+            var products = new long[size];
             long[] values = Vectors.zeroForNull(longs, size);
-long overflows = 0;
-for (int row = 0; row < size; row++) {
-products[row] = values[row] * weights[row];
-overflows |= Math.multiplyHigh(values[row], weights[row]) ^ (products[row] >> (Long.SIZE - 1));
-}
-if (overflows == 0) {
+            long overflows = 0;
+            for (int row = 0; row < size; row++) {
+                products[row] = values[row] * weights[row];
+                overflows |= Math.multiplyHigh(values[row], weights[row]) ^ (products[row] >> (Long.SIZE - 1));
+            }
+            if (overflows == 0) {
                 return new Vector.Longs(longs.form(), products, null);
             }
         }
@@ -97,16 +97,16 @@ if (overflows == 0) {
     /** Sets the flag of each row whose amount is not zero. */
     public static void flagNonZero(Vector amounts, boolean[] flags) {
         if (amounts instanceof Vector.Longs longs) {
-long[] values = longs.values();
-for (int row = 0; row < flags.length; row++) {
-// The compiler tests an int without a branch, but not a long.
-flags[row] |= (int) (values[row] | values[row] >>> Integer.SIZE) != 0;
-}
-return;
-}
-for (int row = 0; row < flags.length; row++) {
-flags[row] |= exact(amounts.get(row)).signum() != 0;
-}
+            long[] values = longs.values();
+            for (int row = 0; row < flags.length; row++) {
+                // The compiler tests an int without a branch, but not a long.
+                flags[row] |= (int) (values[row] | values[row] >>> Integer.SIZE) != 0;
+            }
+            return;
+        }
+        for (int row = 0; row < flags.length; row++) {
+            flags[row] |= exact(amounts.get(row)).signum() != 0;
+        }
     }
 
     /** Takes a Long, a BigDecimal or null. */

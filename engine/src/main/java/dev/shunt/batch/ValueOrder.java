@@ -1,8 +1,9 @@
 package dev.shunt.batch;
 
-import dev.shunt.value.RowCodec;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.KeyOrder;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
@@ -12,16 +13,22 @@ final class ValueOrder {
     private ValueOrder() {}
 
     static int compare(RowOrder.Part part, Vector left, int leftRow, Vector right, int rightRow) {
-        if (left instanceof Vector.Longs one && right instanceof Vector.Longs other && one.form() == other.form() && !one.isNull(leftRow) && !other.isNull(rightRow)) {
-long first = one.values()[leftRow];
-long second = other.values()[rightRow];
-int result = part instanceof RowOrder.Key key ? (key.descending() ? Long.compare(second, first) : Long.compare(first, second)) : RowCodec.compare(one.form(), first, second);
-if (result != RowCodec.UNDECIDED) {
-return result;
-}
-}
-if (part instanceof RowOrder.Key key) {
-boolean leftIsNull = left.isNull(leftRow);
+        if (left instanceof Vector.Longs one
+                && right instanceof Vector.Longs other
+                && one.form() == other.form()
+                && !one.isNull(leftRow)
+                && !other.isNull(rightRow)) {
+            long first = one.values()[leftRow];
+            long second = other.values()[rightRow];
+            int result = part instanceof RowOrder.Key key
+                    ? (key.descending() ? Long.compare(second, first) : Long.compare(first, second))
+                    : RowCodec.compare(one.form(), first, second);
+            if (result != RowCodec.UNDECIDED) {
+                return result;
+            }
+        }
+        if (part instanceof RowOrder.Key key) {
+            boolean leftIsNull = left.isNull(leftRow);
             boolean rightIsNull = right.isNull(rightRow);
             if (leftIsNull || rightIsNull) {
                 return key.nullsFirst()
@@ -32,7 +39,7 @@ boolean leftIsNull = left.isNull(leftRow);
                     ? -KeyOrder.compare(left, leftRow, right, rightRow)
                     : KeyOrder.compare(left, leftRow, right, rightRow);
         }
-        if (isPlainlySame(left, leftRow, right, rightRow)) {
+        if (Vectors.areAlike(left, leftRow, right, rightRow)) {
             return 0;
         }
         var both = new ByteWriter(32);
@@ -49,13 +56,17 @@ boolean leftIsNull = left.isNull(leftRow);
         if (values instanceof Vector.Coded coded && coded.get(first) instanceof String text) {
             return text.equals(coded.get(second));
         }
-        return !(values instanceof Vector.Longs) && compare(part, values, first, values, second) == 0;
+        return !(values instanceof Vector.Longs || values instanceof Utf8Vector)
+                && compare(part, values, first, values, second) == 0;
     }
 
-    /** Whether two rows have the same long or the same code. If not, they may still be equal. */
+    /** Whether two rows have the same long, bytes or code. If not, they may still be equal. */
     static boolean isIdentical(Vector values, int first, int second) {
         if (values instanceof Vector.Coded coded) {
             return coded.codes()[first] == coded.codes()[second];
+        }
+        if (values instanceof Utf8Vector texts) {
+            return texts.isEqual(first, texts, second);
         }
         Vector.Longs longs = Vectors.longsOf(values);
         if (longs.isNull(first) || longs.isNull(second)) {
@@ -77,19 +88,5 @@ boolean leftIsNull = left.isNull(leftRow);
                 changes[row] = changes[row] || !equal(part, column, row - 1, row);
             }
         }
-    }
-
-    private static boolean isPlainlySame(Vector left, int leftRow, Vector right, int rightRow) {
-        if (left instanceof Vector.Longs one && right instanceof Vector.Longs other) {
-            return one.isNull(leftRow) || other.isNull(rightRow)
-                    ? one.isNull(leftRow) == other.isNull(rightRow)
-                    : one.form() == other.form() && one.values()[leftRow] == other.values()[rightRow];
-        }
-        if (left instanceof Vector.Coded one && right instanceof Vector.Coded other) {
-            return one.get(leftRow) instanceof String text
-                    ? text.equals(other.get(rightRow))
-                    : one.isNull(leftRow) && other.isNull(rightRow);
-        }
-        return false;
     }
 }

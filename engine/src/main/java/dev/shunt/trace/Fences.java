@@ -1,6 +1,7 @@
 package dev.shunt.trace;
 
 import static dev.shunt.value.vector.KeyOrder.lessMask;
+
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Positions;
 import java.util.Arrays;
@@ -107,8 +108,6 @@ final class Fences {
             }
         }
     }
-
-    
 
     /** The last block whose word is less, or else the first. */
     private int below(long word) {

@@ -170,30 +170,30 @@ final class FoundRows {
         }
         if (ties > 0) {
             rankTies(tied, ties, keyOfRow, width, starts, ranks);
-}
-return new Ranks(ranks, size);
-}
+        }
+        return new Ranks(ranks, size);
+    }
 
-/** Gives the rows of each contested key the ranks from that key's start on. */
-private void rankTies(int[] tied, int ties, int[] keyOfRow, int width, int[] starts, int[] ranks) {
-var startOfTie = new int[ties];
-for (int tie = 0; tie < ties; tie++) {
-startOfTie[tie] = starts[keyOfRow[tied[tie]]];
-}
-FoundRows contested = select(tied, ties);
-contested.decodeMissing(shape.order().columns()::get);
-Ranks amongTies = shape.order().refine(startOfTie, width, new WeightedBatch(contested.decoded, null, ties));
-var amongAll = new int[amongTies.count()];
-for (int tie = 0; tie < ties; tie++) {
-amongAll[amongTies.ofRow()[tie]] = startOfTie[tie];
-}
-for (int rank = 1; rank < amongAll.length; rank++) {
-amongAll[rank] = Math.max(amongAll[rank], amongAll[rank - 1] + 1);
-}
-for (int tie = 0; tie < ties; tie++) {
-ranks[tied[tie]] = amongAll[amongTies.ofRow()[tie]];
-}
-}
+    /** Gives the rows of each contested key the ranks from that key's start on. */
+    private void rankTies(int[] tied, int ties, int[] keyOfRow, int width, int[] starts, int[] ranks) {
+        var startOfTie = new int[ties];
+        for (int tie = 0; tie < ties; tie++) {
+            startOfTie[tie] = starts[keyOfRow[tied[tie]]];
+        }
+        FoundRows contested = select(tied, ties);
+        contested.decodeMissing(shape.order().columns()::get);
+        Ranks amongTies = shape.order().refine(startOfTie, width, new WeightedBatch(contested.decoded, null, ties));
+        var amongAll = new int[amongTies.count()];
+        for (int tie = 0; tie < ties; tie++) {
+            amongAll[amongTies.ofRow()[tie]] = startOfTie[tie];
+        }
+        for (int rank = 1; rank < amongAll.length; rank++) {
+            amongAll[rank] = Math.max(amongAll[rank], amongAll[rank - 1] + 1);
+        }
+        for (int tie = 0; tie < ties; tie++) {
+            ranks[tied[tie]] = amongAll[amongTies.ofRow()[tie]];
+        }
+    }
 
     /** Finds how many rows come before each key, and returns for each whether several runs have it. */
     private boolean[] countKeys(int[] keyOfRow, int[] starts) {

@@ -14,7 +14,7 @@ final class KeySearch {
     private final RowOrder order;
     private final Keys keys;
     private final Vector[] values;
-private final Vector.Longs[] longs;
+    private final Vector.Longs[] longs;
     private final int[] columnOfPart;
 
     /** Whether every part is an ascending key with NULL last. If not, each row that is tried has to be encoded. */
@@ -32,7 +32,7 @@ private final Vector.Longs[] longs;
         this.order = order;
         this.keys = keys;
         values = keys.columns();
-longs = new Vector.Longs[values.length];
+        longs = new Vector.Longs[values.length];
         unique = values.length == order.parts().size();
         columnOfPart = new int[values.length];
         int part = 0;
@@ -55,8 +55,8 @@ longs = new Vector.Longs[values.length];
         while (plain
                 && partsOfLongs < values.length
                 && values[partsOfLongs] instanceof Vector.Longs part
-&& block.hasLongs(columnOfPart[partsOfLongs], part.form())) {
-longs[partsOfLongs++] = part;
+                && block.hasLongs(columnOfPart[partsOfLongs], part.form())) {
+            longs[partsOfLongs++] = part;
         }
     }
 
@@ -71,10 +71,10 @@ longs[partsOfLongs++] = part;
         int until = rows;
         int part = 0;
         for (; part < partsOfLongs && from < until && !longs[part].isNull(key); part++) {
-long found = block.find(columnOfPart[part], from, until, longs[part].values()[key]);
-from = (int) (found >>> Integer.SIZE);
-until = (int) found;
-}
+            long found = block.find(columnOfPart[part], from, until, longs[part].values()[key]);
+            from = (int) (found >>> Integer.SIZE);
+            until = (int) found;
+        }
         if (part < values.length && from < until) {
             from = firstAtLeast(0, from, until, key, part);
             boolean found = from < until && compare(from, key, part) == 0;

@@ -120,10 +120,10 @@ public abstract class PackedRun extends Run {
         int count = 0;
         for (int place = from; place < until; place++) {
             if (place == from || blocks[place] != blocks[place - 1]) {
-Extent extent = index.block(blocks[place]);
-offsets[count] = extent.offset();
-lengths[count++] = extent.length();
-}
+                Extent extent = index.block(blocks[place]);
+                offsets[count] = extent.offset();
+                lengths[count++] = extent.length();
+            }
         }
         willRead(offsets, lengths, count);
     }

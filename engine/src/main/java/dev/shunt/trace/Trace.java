@@ -112,11 +112,11 @@ public record Trace(BatchShape shape, List<Run> runs) {
      */
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
         return scan(ranges, withEssential(columns), work);
-}
+    }
 
-/** The same, but any columns other than these may be null. */
-public BatchCursor scan(List<PositionRange> ranges, BitSet wanted, WorkContext work) {
-if (ranges.size() == 1) {
+    /** The same, but any columns other than these may be null. */
+    public BatchCursor scan(List<PositionRange> ranges, BitSet wanted, WorkContext work) {
+        if (ranges.size() == 1) {
             return scan(ranges.getFirst(), wanted, work);
         }
         Iterator<PositionRange> rest = ranges.iterator();

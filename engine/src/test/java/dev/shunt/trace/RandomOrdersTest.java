@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import dev.shunt.dataflow.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.batch.BatchCursor;
@@ -120,6 +121,19 @@ class RandomOrdersTest {
                 .toList();
     }
 
+    private void checkShards(WeightedBatch batch) {
+        var key = new ByteWriter();
+        for (int width = 0; width <= Math.min(3, order.parts().size()); width++) {
+            var expected = new int[batch.size()];
+            for (int row = 0; row < expected.length; row++) {
+                order.writeLeading(width, batch, row, key);
+                expected[row] = Partitioner.shardOf(key.array(), key.size(), 1000);
+            }
+            assertThat(new BatchShape(order, WIDTH, width, new Combine.AddWeights()).shardsOf(batch, 1000))
+                    .isEqualTo(expected);
+        }
+    }
+
     /** Some writes retract the first rows, as the consumer of a queue does. */
     private void write() {
         List<Weighted> rows = model.isEmpty() || random.nextInt(4) > 0
@@ -129,6 +143,7 @@ class RandomOrdersTest {
                         .map(row -> new Weighted(row.row(), -row.weight()))
                         .toList();
         WeightedBatch batch = Batches.of(rows);
+        checkShards(batch);
         trace = trace.insert(batch, work);
         given.addAll(rows);
         for (int row = 0; row < rows.size(); row++) {

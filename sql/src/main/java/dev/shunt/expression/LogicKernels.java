@@ -1,10 +1,10 @@
 package dev.shunt.expression;
 
-import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vector.Longs;
 import dev.shunt.value.vector.VectorBuilder;
@@ -23,19 +23,18 @@ final class LogicKernels {
 
     private static final long[] ALL_TRUE = Vectors.truths(Vector.repeating(true), Vector.MOST_ROWS);
 
-private LogicKernels() {}
+    private LogicKernels() {}
 
     static KernelOperands.Factory comparison(int outcomes) {
         KernelOperands.Binary test = (left, right, size) -> compare(outcomes, left, right, size);
         return o -> Objects.requireNonNullElseGet(TimeKernels.comparison(o, test), () -> o.binary(test));
     }
 
-    
     static Longs compare(int outcomes, Vector one, Vector other, int size) {
         Longs left = Vectors.longsOf(one);
         Longs right = Vectors.longsOf(other);
         if (left == null || right == null) {
-            return compareObjects(outcomes, one, other, size);
+            return compareObjects(outcomes, Vectors.decoded(one, size), other, size);
         }
         int scale = Math.max(left.form().scale(), right.form().scale());
         long[] first = NumberKernels.rescale(left, scale, size);
@@ -48,7 +47,7 @@ private LogicKernels() {}
         var results = new long[size];
         for (int row = 0; row < size; row++) {
             int order = KeyOrder.lessMask(first[row], second[row]) - KeyOrder.lessMask(second[row], first[row]);
-results[row] = (outcomes >> (1 + order)) & 1;
+            results[row] = (outcomes >> (1 + order)) & 1;
         }
         return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
     }
@@ -112,18 +111,18 @@ results[row] = (outcomes >> (1 + order)) & 1;
             for (Lazy each : operands) {
                 Vector operand = each.where(batch, row -> decided[row] == 0);
                 long[] truths = Vectors.truths(operand, size);
-boolean[] nulls = nullsOf(operand, size);
-if (nulls == null) {
-for (int row = 0; row < size; row++) {
-decided[row] |= truths[row] ^ flip;
-}
-continue;
-}
-unknown = unknown == null ? new boolean[size] : unknown;
-for (int row = 0; row < size; row++) {
-unknown[row] |= nulls[row];
-decided[row] |= truths[row] ^ (flip & ~(nulls[row] ? 1 : 0));
-}
+                boolean[] nulls = nullsOf(operand, size);
+                if (nulls == null) {
+                    for (int row = 0; row < size; row++) {
+                        decided[row] |= truths[row] ^ flip;
+                    }
+                    continue;
+                }
+                unknown = unknown == null ? new boolean[size] : unknown;
+                for (int row = 0; row < size; row++) {
+                    unknown[row] |= nulls[row];
+                    decided[row] |= truths[row] ^ (flip & ~(nulls[row] ? 1 : 0));
+                }
             }
             for (int row = 0; unknown != null && row < size; row++) {
                 unknown[row] &= decided[row] == 0;
@@ -181,9 +180,9 @@ decided[row] |= truths[row] ^ (flip & ~(nulls[row] ? 1 : 0));
         Kernel operand = o.get(0);
         return batch -> {
             boolean[] nulls = nullsOf(operand.apply(batch), batch.size());
-var results = new long[batch.size()];
-for (int row = 0; nulls != null && row < results.length; row++) {
-results[row] = nulls[row] ? 1 : 0;
+            var results = new long[batch.size()];
+            for (int row = 0; nulls != null && row < results.length; row++) {
+                results[row] = nulls[row] ? 1 : 0;
             }
             return new Longs(LongForm.BOOLEAN, results, null);
         };
@@ -222,10 +221,10 @@ results[row] = nulls[row] ? 1 : 0;
     private static int openRowsWhere(Vector condition, int[] places, int[] rows) {
         int count = 0;
         long[] truths = condition == null ? ALL_TRUE : Vectors.truths(condition, rows.length);
-for (int row = 0; row < rows.length; row++) {
-rows[count] = row;
-count += (places[row] >>> 31) & (int) truths[row];
-}
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += (places[row] >>> 31) & (int) truths[row];
+        }
         return count;
     }
 
@@ -278,11 +277,11 @@ count += (places[row] >>> 31) & (int) truths[row];
     /** NULL loses. Of equal values the first wins, which shows in a numeric's scale. */
     static Vector extreme(int better, Vector best, Vector next, int size) {
         long[] wins = Vectors.truths(compare(better, next, best, size), size);
-boolean[] nulls = nullsOf(best, size);
-boolean[] replaced = nulls == null ? new boolean[size] : Arrays.copyOf(nulls, size);
-for (int row = 0; row < size; row++) {
-replaced[row] |= (int) wins[row] != 0;
-}
+        boolean[] nulls = nullsOf(best, size);
+        boolean[] replaced = nulls == null ? new boolean[size] : Arrays.copyOf(nulls, size);
+        for (int row = 0; row < size; row++) {
+            replaced[row] |= (int) wins[row] != 0;
+        }
         return pick(replaced, next, best, size);
     }
 

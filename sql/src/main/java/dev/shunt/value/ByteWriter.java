@@ -85,21 +85,21 @@ public final class ByteWriter {
     }
 
     /** Compares the bytes that {@link #writeSignedVarLong} would write. */
-static int compareSignedVarLongs(long left, long right) {
-long one = (left << 1) ^ (left >> 63);
-long other = (right << 1) ^ (right >> 63);
-while (one != other && firstByte(one) == firstByte(other)) {
-one >>>= 7;
-other >>>= 7;
-}
-return firstByte(one) - firstByte(other);
-}
+    static int compareSignedVarLongs(long left, long right) {
+        long one = (left << 1) ^ (left >> 63);
+        long other = (right << 1) ^ (right >> 63);
+        while (one != other && firstByte(one) == firstByte(other)) {
+            one >>>= 7;
+            other >>>= 7;
+        }
+        return firstByte(one) - firstByte(other);
+    }
 
-private static int firstByte(long varLong) {
-return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
-}
+    private static int firstByte(long varLong) {
+        return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
+    }
 
-/** Writes the bytes alone, without their length. */
+    /** Writes the bytes alone, without their length. */
     public void writeBytes(byte[] source) {
         writeBytes(source, 0, source.length);
     }
@@ -117,10 +117,10 @@ return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
         size += count;
     }
 
-    /** Writes a byte for each character if all lie between {@code lowest} and 127, and otherwise nothing. */
-    boolean tryWriteAscii(String text, int lowest) {
+    /** Writes a byte for each character if all are ASCII, and otherwise nothing. */
+    boolean tryWriteAscii(String text) {
         int length = text.length();
-        if (lowest == 0 && length > SHORT_TEXT) {
+        if (length > SHORT_TEXT) {
             byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
             writeBytes(encoded, 0, encoded.length == length ? length : 0);
             return encoded.length == length;
@@ -128,7 +128,7 @@ return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
         reserve(length);
         for (int i = 0; i < length; i++) {
             char character = text.charAt(i);
-            if (character < lowest || character > Byte.MAX_VALUE) {
+            if (character > Byte.MAX_VALUE) {
                 return false;
             }
             bytes[size + i] = (byte) character;

@@ -3,6 +3,7 @@ package dev.shunt.value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -194,38 +195,42 @@ public final class KeyCodec {
     }
 
     private static void writeInteger(ByteWriter out, long value) {
-int length = lengthOf(value);
-out.writeByte(tagOf(value, length));
-out.writeLowBytes(value, length);
-}
+        int length = lengthOf(value);
+        out.writeByte(tagOf(value, length));
+        out.writeLowBytes(value, length);
+    }
 
-/** How many bytes follow an integer's tag. */
-private static int lengthOf(long value) {
-return (value & -SMALL_INTEGERS) == 0 ? 0 : Long.BYTES - Long.numberOfLeadingZeros((value ^ (value >> 63)) | 1) / Byte.SIZE;
-}
+    /** How many bytes follow an integer's tag. */
+    private static int lengthOf(long value) {
+        return (value & -SMALL_INTEGERS) == 0
+                ? 0
+                : Long.BYTES - Long.numberOfLeadingZeros((value ^ (value >> 63)) | 1) / Byte.SIZE;
+    }
 
-private static int tagOf(long value, int length) {
-return length == 0 ? SMALL_INTEGER + (int) value : value < 0 ? SMALL_INTEGER - length : LAST_SMALL_INTEGER + length;
-}
+    private static int tagOf(long value, int length) {
+        return length == 0
+                ? SMALL_INTEGER + (int) value
+                : value < 0 ? SMALL_INTEGER - length : LAST_SMALL_INTEGER + length;
+    }
 
-/** Adds each value's bytes to its row's {@link KeyHash} without writing them, if the form is a common one. */
-public static boolean tryAddToHashes(LongForm form, long[] values, long[] states) {
-if (form != LongForm.INTEGER && form != LongForm.DATE && form != LongForm.TIMESTAMP) {
-return false;
-}
-for (int row = 0; form != LongForm.INTEGER && row < states.length; row++) {
-states[row] = KeyHash.add(states[row], form == LongForm.DATE ? DATE : TIMESTAMP);
-}
-for (int row = 0; row < states.length; row++) {
-int length = lengthOf(values[row]);
-long state = KeyHash.add(states[row], tagOf(values[row], length));
-for (int shift = Byte.SIZE * (length - 1); shift >= 0; shift -= Byte.SIZE) {
-state = KeyHash.add(state, (int) (values[row] >>> shift));
-}
-states[row] = state;
-}
-return true;
-}
+    /** Adds each value's bytes to its row's {@link KeyHash} without writing them, if the form is a common one. */
+    public static boolean tryAddToHashes(LongForm form, long[] values, long[] states) {
+        if (form != LongForm.INTEGER && form != LongForm.DATE && form != LongForm.TIMESTAMP) {
+            return false;
+        }
+        for (int row = 0; form != LongForm.INTEGER && row < states.length; row++) {
+            states[row] = KeyHash.add(states[row], form == LongForm.DATE ? DATE : TIMESTAMP);
+        }
+        for (int row = 0; row < states.length; row++) {
+            int length = lengthOf(values[row]);
+            long state = KeyHash.add(states[row], tagOf(values[row], length));
+            for (int shift = Byte.SIZE * (length - 1); shift >= 0; shift -= Byte.SIZE) {
+                state = KeyHash.add(state, (int) (values[row] >>> shift));
+            }
+            states[row] = state;
+        }
+        return true;
+    }
 
     private static long readInteger(ByteReader in, int mask) {
         return readInteger(in, in.readByte() ^ mask, mask);
@@ -252,11 +257,33 @@ return true;
     }
 
     private static void writeText(ByteWriter out, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        writeUtf8(out, bytes, 0, bytes.length);
+    }
+
+    /** Writes a text that is given as its bytes. */
+    public static void writeUtf8(ByteWriter out, byte[] bytes, int from, int length) {
         out.writeByte(TEXT);
-        if (!out.tryWriteAscii(text, ESCAPE + 1)) {
-            writeEscaped(out, text.getBytes(StandardCharsets.UTF_8));
+        if (needsEscapes(bytes, from, from + length)) {
+            writeEscaped(out, Arrays.copyOfRange(bytes, from, from + length));
+        } else {
+            out.writeBytes(bytes, from, length);
         }
         out.writeByte(END_OF_TEXT);
+    }
+
+    /** Looks for a byte under 2, eight at a time. */
+    private static boolean needsEscapes(byte[] bytes, int from, int until) {
+        long found = 0;
+        int at = from;
+        for (; at <= until - Long.BYTES; at += Long.BYTES) {
+            long word = (long) ByteWriter.LONG.get(bytes, at);
+            found |= (word - 0x0202020202020202L) & ~word;
+        }
+        for (; at < until; at++) {
+            found |= (bytes[at] - 2) & ~bytes[at];
+        }
+        return (found & 0x8080808080808080L) != 0;
     }
 
     private static void writeEscaped(ByteWriter out, byte[] bytes) {

@@ -188,23 +188,25 @@ public final class RowCodec {
     }
 
     /** Compares the bytes that would be written for two longs. Gives {@link #UNDECIDED} unless they are integers or compact numerics. */
-public static int compare(LongForm form, long left, long right) {
-if (form == LongForm.INTEGER) {
-int byTag = tagOf(left) - tagOf(right);
-return byTag != 0 ? byTag : ByteWriter.compareSignedVarLongs(left, right);
-}
-return isCompact(form, left) && isCompact(form, right) ? ByteWriter.compareSignedVarLongs(left, right) : UNDECIDED;
-}
+    public static int compare(LongForm form, long left, long right) {
+        if (form == LongForm.INTEGER) {
+            int byTag = tagOf(left) - tagOf(right);
+            return byTag != 0 ? byTag : ByteWriter.compareSignedVarLongs(left, right);
+        }
+        return isCompact(form, left) && isCompact(form, right)
+                ? ByteWriter.compareSignedVarLongs(left, right)
+                : UNDECIDED;
+    }
 
-private static boolean isCompact(LongForm form, long bits) {
-return form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE;
-}
+    private static boolean isCompact(LongForm form, long bits) {
+        return form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE;
+    }
 
-private static int tagOf(long integer) {
-return integer >= 0 && integer < TAGS - SMALL_INTEGER ? SMALL_INTEGER + (int) integer : INTEGER;
-}
+    private static int tagOf(long integer) {
+        return integer >= 0 && integer < TAGS - SMALL_INTEGER ? SMALL_INTEGER + (int) integer : INTEGER;
+    }
 
-public static void skip(ByteReader in) {
+    public static void skip(ByteReader in) {
         int tag = in.readByte();
         if (tag >= SMALL_INTEGER) {
             return;
@@ -233,8 +235,8 @@ public static void skip(ByteReader in) {
 
     private static void writeInteger(ByteWriter out, long value) {
         int tag = tagOf(value);
-out.writeByte(tag);
-if (tag == INTEGER) {
+        out.writeByte(tag);
+        if (tag == INTEGER) {
             out.writeSignedVarLong(value);
         }
     }
@@ -242,12 +244,29 @@ if (tag == INTEGER) {
     private static void writeText(ByteWriter out, String text) {
         int start = out.size();
         writeTextLength(out, text.length());
-        if (!out.tryWriteAscii(text, 0)) {
+        if (!out.tryWriteAscii(text)) {
             byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
             out.truncate(start);
-            writeTextLength(out, bytes.length);
-            out.writeBytes(bytes);
+            writeUtf8(out, bytes, 0, bytes.length);
         }
+    }
+
+    /** Writes a text that is given as its bytes. */
+    public static void writeUtf8(ByteWriter out, byte[] bytes, int from, int length) {
+        writeTextLength(out, length);
+        out.writeBytes(bytes, from, length);
+    }
+
+    /** Where the bytes of the text that starts here begin, or -1 if the value is no text. */
+    public static int startOfUtf8(byte[] bytes, int start) {
+        if (bytes[start] != TEXT) {
+            return bytes[start] >= TEXT_OF_LENGTH ? start + 1 : -1;
+        }
+        int last = start + 1;
+        while (bytes[last] < 0) {
+            last++;
+        }
+        return last + 1;
     }
 
     private static void writeTextLength(ByteWriter out, int length) {

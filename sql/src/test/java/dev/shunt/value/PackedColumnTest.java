@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.SampleTable;
 import dev.shunt.value.vector.ColumnPacker;
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
 import dev.shunt.value.vector.Vectors;
@@ -104,11 +106,61 @@ class PackedColumnTest {
         }
     }
 
+    @Test
+    void textsThatStayBytesAreOrderedWrittenAndPackedAsTheirStrings() {
+        for (int trial = 0; trial < 300; trial++) {
+            Object[] values = Stream.generate(this::awkwardText).limit(200).toArray();
+            for (int row = 0; row < 48; row++) {
+                values[row] = "distinct " + row;
+            }
+            var block = new PackedColumns(PackedColumns.pack(List.of(Vectors.of(values, 200)), 200));
+            int size = 1 + random.nextInt(200);
+            int[] rows = random.ints(size, random.nextInt(200), 200).toArray();
+            Vector texts = Vectors.trimmed(block.select(0, null, 200).select(rows, size), size);
+            Vector strings = Vectors.of(values, 200).select(rows, size);
+            Vector repacked = new PackedColumns(PackedColumns.pack(List.of(texts), size)).select(0, null, size);
+
+            assertThat(texts).isInstanceOf(Utf8Vector.class);
+            for (Vector same : List.of(texts, repacked, Vectors.decoded(texts, size), Vectors.distinct(texts, size))) {
+                assertThat(bothEncodings(same, size)).isEqualTo(bothEncodings(strings, size));
+            }
+            for (int row = 0; row < size; row++) {
+                int other = random.nextInt(size);
+                int order = Integer.signum(KeyOrder.compare(strings, row, strings, other));
+                assertThat(Integer.signum(KeyOrder.compare(texts, row, texts, other)))
+                        .isEqualTo(order);
+                assertThat(Integer.signum(block.compare(0, rows[row], texts, other)))
+                        .isEqualTo(order);
+                assertThat(Vectors.areAlike(texts, row, texts, other)).isEqualTo(order == 0);
+            }
+        }
+    }
+
+    private String awkwardText() {
+        var text = new StringBuilder("a".repeat(random.nextInt(3) * random.nextInt(3) * 33));
+        random.ints(random.nextInt(4), 0, 7)
+                .forEach(letter -> text.appendCodePoint(new int[] {0, 1, 2, 'a', 0xE9, 0xFFFD, 0x1F600}[letter]));
+        return random.nextInt(10) == 0 ? null : text + "b".repeat(8 * random.nextInt(2));
+    }
+
+    private static byte[] bothEncodings(Vector vector, int size) {
+        var out = new ByteWriter();
+        for (int row = 0; row < size; row++) {
+            int start = out.size();
+            vector.writeKey(row, out);
+            assertThat(KeyCodec.read(new ByteReader(out.array(), start))).isEqualTo(vector.get(row));
+            vector.write(row, out);
+        }
+        return out.toByteArray();
+    }
+
     private Object value(int kind) {
         return switch (random.nextInt(20) == 0 ? 0 : kind) {
             case 0 -> null;
             case 1 -> "status " + random.nextInt(4);
-            case 2 -> (random.nextBoolean() ? "é" : "e").repeat(random.nextInt(80)) + random.nextInt();
+            case 2 ->
+                (random.nextBoolean() ? "é" : "e").repeat(random.nextInt(random.nextInt(100) == 0 ? 2000 : 80))
+                        + random.nextInt();
             case 3 -> BigDecimal.valueOf(random.nextInt(-500, 500), random.nextInt(4));
             case 4 -> BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(30));
             default -> random.nextLong(9);

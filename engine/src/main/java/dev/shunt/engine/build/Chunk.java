@@ -2,6 +2,7 @@ package dev.shunt.engine.build;
 
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.util.function.Supplier;
@@ -34,6 +35,8 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, Supplier<Weig
                     values[row] = dictionary[codes[row]];
                 }
                 columns[column] = new Vector.Coded(values, Vectors.ascending(values.length));
+            } else if (columns[column] instanceof Utf8Vector texts) {
+                columns[column] = Vectors.trimmed(texts, rows.size());
             }
         }
         return new WeightedBatch(columns, rows.weights(), rows.size());

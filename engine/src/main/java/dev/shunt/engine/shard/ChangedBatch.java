@@ -1,16 +1,13 @@
 package dev.shunt.engine.shard;
 
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.value.LongForm;
-import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
-import java.util.Arrays;
+import dev.shunt.value.vector.Vectors;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * A batch of changes, as each reader needs it. An update is two neighbours with opposite weights. For a reader in whose columns they
@@ -55,21 +52,9 @@ final class ChangedBatch {
         return true;
     }
 
-    /** Exactly, so 1.0 is not 1.00. It may take equal values for different ones. */
+    /** Exactly, so 1.0 is not 1.00. */
     private static boolean equalsNext(Vector column, int row) {
-        if (column instanceof Vector.Longs(LongForm _, long[] values, boolean[] nulls)) {
-            return nulls == null || !(nulls[row] || nulls[row + 1])
-                    ? values[row] == values[row + 1]
-                    : nulls[row] == nulls[row + 1];
-        }
-        if (column instanceof Vector.Coded(Object[] _, int[] codes) && codes[row] == codes[row + 1]) {
-            return true;
-        }
-        Object value = column.get(row);
-        Object next = column.get(row + 1);
-        return value == null || next == null || value instanceof String || value instanceof Number
-                ? Objects.equals(value, next)
-                : Arrays.equals(RowCodec.encode(new Object[] {value}), RowCodec.encode(new Object[] {next}));
+        return Vectors.areAlike(column, row, column, row + 1);
     }
 
     /** The rows that matter to a reader of these columns. */

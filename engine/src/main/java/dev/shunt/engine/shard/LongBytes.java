@@ -2,6 +2,7 @@ package dev.shunt.engine.shard;
 
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.LongValues;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 
 /** Weighs a batch's {@linkplain LongValues long values}. Each row counts, since rows that share a value are stored apart. */
@@ -24,6 +25,10 @@ final class LongBytes {
             for (int row = 0; row < size; row++) {
                 ofLast = row > 0 && codes[row] == codes[row - 1] ? ofLast : LongValues.bytesOf(dictionary[codes[row]]);
                 bytes += ofLast;
+            }
+        } else if (column instanceof Utf8Vector texts) {
+            for (int row = 0; row < size; row++) {
+                bytes += LongValues.beyondOrdinary(texts.length(row));
             }
         }
         return bytes;

@@ -9,7 +9,6 @@ import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
-import java.util.Arrays;
 import java.util.Map;
 
 /**

@@ -97,12 +97,12 @@ public final class IndexOperator implements StoreOperator {
     @Override
     public StoreRows rows(Map<String, Trace> state) {
         int keyWidth = store.keyColumns().size();
-return switch (state.size()) {
+        return switch (state.size()) {
             case 0 -> StoreRows.NONE;
             case 1 -> new Shown(state.values().iterator().next(), keyWidth);
             default ->
-                (ranges, columns, work) ->
-                        Sequence.of(new TreeMap<>(state).values(), part -> new Shown(part, keyWidth).read(ranges, columns, work));
+                (ranges, columns, work) -> Sequence.of(
+                        new TreeMap<>(state).values(), part -> new Shown(part, keyWidth).read(ranges, columns, work));
         };
     }
 
@@ -110,8 +110,8 @@ return switch (state.size()) {
         @Override
         public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
             var wanted = (BitSet) columns.clone();
-wanted.set(0, keyWidth);
-return Projected.of(part.scan(ranges, wanted, work), rows -> rows);
+            wanted.set(0, keyWidth);
+            return Projected.of(part.scan(ranges, wanted, work), rows -> rows);
         }
 
         @Override

@@ -5,6 +5,7 @@ import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -70,7 +71,7 @@ final class RowTable {
         for (int column = 0; column < columns.length; column++) {
             Vector mine = columns[column];
             if (mine != null
-                    && !areAlike(mine, own, rows[column], row)
+                    && !Vectors.areAlike(mine, own, rows[column], row)
                     && !(asKeys
                             && Objects.equals(
                                     KeyCodec.canonical(mine.get(own)), KeyCodec.canonical(rows[column].get(row))))) {
@@ -78,15 +79,6 @@ final class RowTable {
             }
         }
         return true;
-    }
-
-    /** Whether two values are written alike. */
-    static boolean areAlike(Vector one, int row, Vector other, int otherRow) {
-        if (one instanceof Vector.Longs ones && other instanceof Vector.Longs others && ones.form() == others.form()) {
-            boolean isNull = ones.isNull(row);
-            return isNull == others.isNull(otherRow) && (isNull || ones.values()[row] == others.values()[otherRow]);
-        }
-        return Objects.equals(one.get(row), other.get(otherRow));
     }
 
     private long[] hashes(Vector[] rows, int size) {

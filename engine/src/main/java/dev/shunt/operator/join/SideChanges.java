@@ -7,6 +7,7 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,7 +107,7 @@ final class SideChanges {
                 for (int index = 0; index < candidates; index++) {
                     int row = idle[index];
                     idle[count] = row;
-                    count += RowTable.areAlike(column, row, column, row + 1) ? 1 : 0;
+                    count += Vectors.areAlike(column, row, column, row + 1) ? 1 : 0;
                 }
             }
         }

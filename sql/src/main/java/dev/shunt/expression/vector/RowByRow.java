@@ -81,7 +81,7 @@ final class RowByRow implements VectorEvaluator {
     @Override
     public Vector evaluate(Batch batch) {
         var columns = new Vector[inputs.size()];
-        Arrays.setAll(columns, input -> inputs.get(input).evaluate(batch));
+        Arrays.setAll(columns, input -> Vectors.decoded(inputs.get(input).evaluate(batch), batch.size()));
         return meter.run(() -> compute(columns, batch));
     }
 

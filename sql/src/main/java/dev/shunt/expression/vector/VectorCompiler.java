@@ -1,6 +1,5 @@
 package dev.shunt.expression.vector;
 
-import java.util.IdentityHashMap;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
@@ -10,6 +9,7 @@ import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,9 +22,9 @@ import java.util.function.Supplier;
 public final class VectorCompiler {
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
     /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */
-private final IdentityHashMap<Expression, VectorEvaluator> met = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, VectorEvaluator> met = new IdentityHashMap<>();
 
-private final Set<VectorEvaluator> dear = new HashSet<>();
+    private final Set<VectorEvaluator> dear = new HashSet<>();
     private final Meter meter;
 
     /** Runs each call that is computed row by row, once its arguments are there. */
@@ -47,12 +47,12 @@ private final Set<VectorEvaluator> dear = new HashSet<>();
 
     public VectorEvaluator compile(Expression expression) {
         VectorEvaluator evaluator = met.containsKey(expression) ? met.get(expression) : compiled.get(expression);
-if (evaluator == null) {
-evaluator = compileAnew(expression);
-compiled.put(expression, evaluator);
-}
-met.put(expression, evaluator);
-return evaluator;
+        if (evaluator == null) {
+            evaluator = compileAnew(expression);
+            compiled.put(expression, evaluator);
+        }
+        met.put(expression, evaluator);
+        return evaluator;
     }
 
     private VectorEvaluator compileAnew(Expression expression) {
@@ -64,27 +64,29 @@ return evaluator;
             return _ -> constant;
         }
         if (RowByRow.isBestTakenWhole(call)) {
-return remembered(RowByRow.whole(call, meter)::evaluate, isOnlyLogic(call));
-}
-var operands = new OperandCompiler();
-Kernel kernel = Kernel.of(call, operands);
-VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
-if (kernel == null) {
-return remembered(byRow::evaluate, false);
-}
-return remembered(batch -> {
-Vector result = kernel.apply(batch);
-return result == null ? byRow.evaluate(batch) : result;
-}, operands.allCheap);
-}
+            return remembered(RowByRow.whole(call, meter)::evaluate, isOnlyLogic(call));
+        }
+        var operands = new OperandCompiler();
+        Kernel kernel = Kernel.of(call, operands);
+        VectorEvaluator byRow = RowByRow.outermost(call, this, meter);
+        if (kernel == null) {
+            return remembered(byRow::evaluate, false);
+        }
+        return remembered(
+                batch -> {
+                    Vector result = kernel.apply(batch);
+                    return result == null ? byRow.evaluate(batch) : result;
+                },
+                operands.allCheap);
+    }
 
-private VectorEvaluator remembered(Function<Batch, Vector> computation, boolean cheap) {
-VectorEvaluator evaluator = batch -> batch.remember(computation);
-if (!cheap) {
-dear.add(evaluator);
-}
-return evaluator;
-}
+    private VectorEvaluator remembered(Function<Batch, Vector> computation, boolean cheap) {
+        VectorEvaluator evaluator = batch -> batch.remember(computation);
+        if (!cheap) {
+            dear.add(evaluator);
+        }
+        return evaluator;
+    }
 
     private static boolean isOnlyLogic(Expression part) {
         return !(part instanceof Call call)

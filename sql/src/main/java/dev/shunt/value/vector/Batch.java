@@ -120,7 +120,7 @@ public final class Batch {
     /** The rows for which a condition is TRUE. */
     public Batch where(Vector condition) {
         long[] truths = Vectors.truths(condition, size);
-var wanted = new int[size];
+        var wanted = new int[size];
         int count = 0;
         for (int row = 0; row < size; row++) {
             wanted[count] = row;

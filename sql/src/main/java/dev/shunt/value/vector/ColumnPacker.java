@@ -1,7 +1,6 @@
 package dev.shunt.value.vector;
 
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.RowCodec;
 
 /** Writes {@link PackedColumns}: one that stands alone, or a series of blocks that share their common values. */
 public final class ColumnPacker {
@@ -35,12 +34,12 @@ public final class ColumnPacker {
     public void load(Vector[] vectors, int rows) {
         columns = vectors;
         for (int column = 0; column < vectors.length; column++) {
-            if (vectors[column] instanceof Vector.Coded coded) {
+            if (Vectors.longsOf(vectors[column]) == null) {
                 if (common != null) {
                     common[column] = common[column] == null ? new CommonValues() : common[column];
-                    commonCodes[column] = common[column].encode(coded, rows);
+                    commonCodes[column] = common[column].encode(vectors[column], rows);
                 }
-                repeats[column] = commonCodes[column] == null && Dictionary.repeats(coded, 0, rows);
+                repeats[column] = commonCodes[column] == null && Vectors.repeats(vectors[column], rows);
             }
         }
     }
@@ -58,7 +57,7 @@ public final class ColumnPacker {
             switch (columns[column]) {
                 case Vector.Longs longs -> packLongs(longs, null, from, until, out);
                 case Vector.Decimals(Vector.Longs longs, byte[] scales) -> packLongs(longs, scales, from, until, out);
-                case Vector.Coded coded -> packCoded(column, coded, from, until, out);
+                case Vector.Coded _, Utf8Vector _ -> packCoded(column, columns[column], from, until, out);
             }
         }
         out.writeLong(0);
@@ -104,14 +103,19 @@ public final class ColumnPacker {
         }
     }
 
-    private void packCoded(int column, Vector.Coded vector, int from, int until, ByteWriter out) {
+    private void packCoded(int column, Vector vector, int from, int until, ByteWriter out) {
         if (commonCodes[column] != null) {
             out.writeByte(PackedColumns.COMMON);
             packCodes(commonCodes[column], from, until, out);
-        } else if (repeats[column]) {
+        } else if (repeats[column] && vector instanceof Utf8Vector texts) {
+            Utf8Vector.Distinct distinct = texts.distinct(from, until);
+            out.writeByte(PackedColumns.DICTIONARY);
+            packCodes(distinct.codes(), 0, until - from, out);
+            packValues(distinct.texts(), 0, distinct.count(), out);
+        } else if (repeats[column] && vector instanceof Vector.Coded coded) {
             var dictionary = new Dictionary();
             out.writeByte(PackedColumns.DICTIONARY);
-            packCodes(dictionary.codesOf(vector, from, until), 0, until - from, out);
+            packCodes(dictionary.codesOf(coded, from, until), 0, until - from, out);
             packValues(
                     new Vector.Coded(dictionary.values(), Vectors.ascending(dictionary.size())),
                     0,
@@ -131,20 +135,28 @@ public final class ColumnPacker {
     }
 
     /** After a sort, neighbouring rows' texts lie far apart. In this short loop their cache misses overlap. */
-    private void prefetch(Vector.Coded vector, int from, int until) {
+    private void prefetch(Vector vector, int from, int until) {
+        if (vector instanceof Utf8Vector texts) {
+            for (int row = from; row < until; row++) {
+                int start = texts.start(row);
+                int length = texts.length(row);
+                scratch[row - from] = length == 0 ? 0 : texts.bytes()[start] ^ texts.bytes()[start + length - 1];
+            }
+            return;
+        }
         for (int row = from; row < until; row++) {
             scratch[row - from] = vector.get(row) instanceof String text && !text.isEmpty() ? text.charAt(0) : 0;
         }
     }
 
-    private void packValues(Vector.Coded vector, int from, int until, ByteWriter out) {
+    private void packValues(Vector vector, int from, int until, ByteWriter out) {
         prefetch(vector, from, until);
         out.writeInt(until - from);
         out.skip(Integer.BYTES);
         int start = out.size();
         scratch[0] = 0;
         for (int row = from; row < until; row++) {
-            RowCodec.write(out, vector.get(row));
+            vector.write(row, out);
             scratch[row - from + 1] = out.size() - start;
         }
         PackedColumns.INT.set(out.array(), start - Integer.BYTES, out.size() - start);

@@ -16,14 +16,16 @@ final class CommonValues {
     private int nextPause;
 
     /** The codes of the first so many rows. Null, with nothing added, if not all of their values can be common ones. */
-    int[] encode(Vector.Coded vector, int rows) {
+    int[] encode(Vector column, int rows) {
         if (pause > 0) {
             pause--;
             return null;
         }
-        int[] codes = values.findAll(vector, rows);
-        if (codes == null && Dictionary.repeats(vector, 0, rows)) {
-            codes = admit(vector, rows);
+        int[] codes = null;
+        if (!(column instanceof Utf8Vector texts) || texts.repeats(rows)) {
+            var vector = (Vector.Coded) Vectors.decoded(column, rows);
+            codes = values.findAll(vector, rows);
+            codes = codes == null && Dictionary.repeats(vector, 0, rows) ? admit(vector, rows) : codes;
         }
         pause = codes == null ? nextPause : 0;
         nextPause = codes == null ? Math.min(MOST_PAUSE, 4 * nextPause + 1) : 0;

@@ -5,8 +5,8 @@ import java.util.Objects;
 
 /** The growing dictionary of a {@link Vector.Coded}. A value that is appended without being looked up may be in it twice. */
 final class Dictionary {
-    private static final int SAMPLED_ROWS = 48;
-    private static final int GOLDEN_RATIO = 0x9E3779B9;
+    static final int SAMPLED_ROWS = 48;
+    static final int GOLDEN_RATIO = 0x9E3779B9;
     private static final Object[] NONE = {};
 
     /** It may be another vector's array. That is full, and so is copied before it is added to. */
@@ -104,39 +104,39 @@ final class Dictionary {
     }
 
     /** The code of an entry of another dictionary, which is short, and which this one does not {@linkplain #shares share}. */
-int codeOf(Object[] other, int code) {
-return source == other && renumbered[code] != 0 ? renumbered[code] - 1 : renumber(other, code);
-}
+    int codeOf(Object[] other, int code) {
+        return source == other && renumbered[code] != 0 ? renumbered[code] - 1 : renumber(other, code);
+    }
 
-private int renumber(Object[] other, int code) {
-if (source != other) {
-source = other;
-renumbered = new int[other.length];
-}
-renumbered[code] = codeOf(other[code]) + 1;
-return renumbered[code] - 1;
-}
+    private int renumber(Object[] other, int code) {
+        if (source != other) {
+            source = other;
+            renumbered = new int[other.length];
+        }
+        renumbered[code] = codeOf(other[code]) + 1;
+        return renumbered[code] - 1;
+    }
 
     /** Puts the codes of some rows, given as to {@link VectorBuilder}, into {@code codes} from {@code offset} on. */
     void add(Vector.Coded vector, int[] rows, int from, int until, int[] codes, int offset) {
         Object[] entries = vector.dictionary();
-int[] old = vector.codes();
-int end = offset + until - from;
-if (rows == null) {
-System.arraycopy(old, from, codes, offset, until - from);
-}
-for (int index = from; rows != null && index < until; index++) {
-codes[offset + index - from] = old[rows[index]];
-}
-if (5L * entries.length > 4L * (until - from) && entries != source) {
-for (int row = offset; row < end; row++) {
-codes[row] = append(entries[codes[row]]);
-}
-} else if (!shares(entries)) {
-for (int row = offset; row < end; row++) {
-codes[row] = codeOf(entries, codes[row]);
-}
-}
+        int[] old = vector.codes();
+        int end = offset + until - from;
+        if (rows == null) {
+            System.arraycopy(old, from, codes, offset, until - from);
+        }
+        for (int index = from; rows != null && index < until; index++) {
+            codes[offset + index - from] = old[rows[index]];
+        }
+        if (5L * entries.length > 4L * (until - from) && entries != source) {
+            for (int row = offset; row < end; row++) {
+                codes[row] = append(entries[codes[row]]);
+            }
+        } else if (!shares(entries)) {
+            for (int row = offset; row < end; row++) {
+                codes[row] = codeOf(entries, codes[row]);
+            }
+        }
     }
 
     /** Looks up the values of the rows from one up to another, and gives their codes. */

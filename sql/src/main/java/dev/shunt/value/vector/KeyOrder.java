@@ -11,6 +11,9 @@ public final class KeyOrder {
     private KeyOrder() {}
 
     public static int compare(Vector left, int leftRow, Vector right, int rightRow) {
+        if (left instanceof Utf8Vector one && right instanceof Utf8Vector other) {
+            return Utf8Vector.compare(one.bytes(), one.spans()[leftRow], other, rightRow);
+        }
         Vector.Longs longs = Vectors.longsOf(left);
         return longs == null || longs.isNull(leftRow)
                 ? compare(left.get(leftRow), right, rightRow)
@@ -18,12 +21,12 @@ public final class KeyOrder {
     }
 
     /** All ones if the first is less, and else 0, with no branch that could be mispredicted. */
-public static int lessMask(long first, long second) {
-long difference = first - second;
-return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> (Long.SIZE - 1));
-}
+    public static int lessMask(long first, long second) {
+        long difference = first - second;
+        return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> (Long.SIZE - 1));
+    }
 
-static int compare(LongForm form, long bits, Vector right, int rightRow) {
+    static int compare(LongForm form, long bits, Vector right, int rightRow) {
         Vector.Longs longs = Vectors.longsOf(right);
         if (longs == null || longs.form() != form) {
             return compare(form.toValue(bits), right, rightRow);

@@ -33,6 +33,11 @@ public final class PackedColumns implements SortedColumns {
     static final int HAS_NULLS = 64;
     static final int HAS_SCALES = 128;
 
+    /** So few distinct texts are worth decoding, as expressions then run once for each. */
+    private static final int FEW_VALUES = 16;
+
+    private static final long NO_TEXT = -1;
+
     private final byte[] bytes;
     private final int offset;
     private final int rows;
@@ -62,7 +67,11 @@ public final class PackedColumns implements SortedColumns {
     /** Packs the first {@code rows} values of each vector. */
     public static byte[] pack(List<Vector> columns, int rows) {
         var packer = new ColumnPacker(columns.size(), false);
-        var out = new ByteWriter(32 + columns.size() * (16 + 4 * rows));
+        long expected = 32;
+        for (Vector column : columns) {
+            expected += 32 + 4L * rows + (column instanceof Utf8Vector texts ? texts.totalLength(rows) : 0);
+        }
+        var out = new ByteWriter((int) Math.min(expected, 1 << 26));
         packer.load(columns.toArray(new Vector[0]), rows);
         packer.pack(0, rows, out);
         return out.toByteArray();
@@ -78,19 +87,19 @@ public final class PackedColumns implements SortedColumns {
 
     private void open(int column) {
         if (column != openColumn) {
-moveTo(column);
-}
-}
+            moveTo(column);
+        }
+    }
 
-private void moveTo(int column) {
-openColumn = column;
-values = null;
-start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
-kind = bytes[start - 1] & 0xFF;
-if (kind != PLAIN) {
-integers.at(start);
-}
-}
+    private void moveTo(int column) {
+        openColumn = column;
+        values = null;
+        start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
+        kind = bytes[start - 1] & 0xFF;
+        if (kind != PLAIN) {
+            integers.at(start);
+        }
+    }
 
     private boolean isCoded() {
         return kind >= COMMON && kind <= PLAIN;
@@ -104,14 +113,20 @@ integers.at(start);
 
     @Override
     public long find(int column, int from, int until, long value) {
-open(column);
-return integers.find(from, until, value);
-}
+        open(column);
+        return integers.find(from, until, value);
+    }
 
     @Override
     public int compare(int column, int row, Vector other, int otherRow) {
         open(column);
         if (kind == PLAIN || kind == DICTIONARY) {
+            if (other instanceof Utf8Vector texts) {
+                long span = values().spanOf(code(null, row));
+                if (span != NO_TEXT) {
+                    return Utf8Vector.compare(bytes, span, texts, otherRow);
+                }
+            }
             int at = values().startOf(code(null, row));
             int order = other.get(otherRow) instanceof String text
                     ? RowCodec.compareAscii(bytes, at, text)
@@ -248,18 +263,22 @@ return integers.find(from, until, value);
             boolean same = dictionary.shares(values);
             int[] codes = into.codes();
             int first = into.advance(until - index);
-integers.read(rows, index, until, codes, first);
-for (int row = first; !same && row < first + until - index; row++) {
-codes[row] = dictionary.codeOf(values, codes[row]);
-}
+            integers.read(rows, index, until, codes, first);
+            for (int row = first; !same && row < first + until - index; row++) {
+                codes[row] = dictionary.codeOf(values, codes[row]);
+            }
         }
     }
 
     /** Decodes only the values of these rows, and each of them once. */
     private void copyValues(int[] rows, int from, int until, VectorBuilder into) {
         var values = new Values();
-        int[] known = kind == DICTIONARY && until - from > 1 ? new int[values.count] : null;
-        for (int index = from; index < until; index++) {
+        int index = from;
+        if (kind == PLAIN || into.hasUtf8() || values.count > Math.max(FEW_VALUES, rows() / 4)) {
+            index = copyUtf8(values, rows, from, until, into);
+        }
+        int[] known = kind == DICTIONARY && until - index > 1 ? new int[values.count] : null;
+        for (; index < until; index++) {
             int code = code(rows, index);
             if (known != null && known[code] != 0) {
                 into.codes()[into.advance(1)] = known[code] - 1;
@@ -276,6 +295,20 @@ codes[row] = dictionary.codeOf(values, codes[row]);
                 known[code] = added + 1;
             }
         }
+    }
+
+    /** Copies texts as they are for as long as it can, and returns how far that was. */
+    private int copyUtf8(Values values, int[] rows, int from, int until, VectorBuilder into) {
+        for (int index = from; index < until; index++) {
+            long span = values.spanOf(code(rows, index));
+            if (span == NO_TEXT || !into.tryAddUtf8(bytes, span)) {
+                if (span != NO_TEXT || values.get(code(rows, index)) != null) {
+                    return index;
+                }
+                into.addNulls(1);
+            }
+        }
+        return until;
     }
 
     private int code(int[] rows, int index) {
@@ -302,6 +335,12 @@ codes[row] = dictionary.codeOf(values, codes[row]);
 
         int startOf(int code) {
             return first + (int) starts.get(code);
+        }
+
+        /** As a {@link Utf8Vector} has it, or {@link #NO_TEXT} for NULL and any other value. */
+        long spanOf(int code) {
+            int from = RowCodec.startOfUtf8(bytes, startOf(code));
+            return from < 0 ? NO_TEXT : Utf8Vector.span(from, startOf(code + 1) - from);
         }
 
         Object get(int code) {

@@ -52,13 +52,13 @@ final class PackedIntegers {
     }
 
     /** Nodes inline only very short methods, so this is cut into two. */
-long get(int index) {
-return least + stride * (bitsFrom((long) index * bits) & mask);
-}
+    long get(int index) {
+        return least + stride * (bitsFrom((long) index * bits) & mask);
+    }
 
-private long bitsFrom(long bit) {
-return (long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7);
-}
+    private long bitsFrom(long bit) {
+        return (long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7);
+    }
 
     /** Reads some of them, given as to {@link VectorBuilder}, into an array from {@code offset} on. */
     void read(int[] rows, int from, int until, long[] into, int offset) {
@@ -74,14 +74,14 @@ return (long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7);
     }
 
     /** The same for codes. */
-void read(int[] rows, int from, int until, int[] into, int offset) {
-int[] listed = rows == null ? Vectors.ascending(until) : rows;
-for (int index = from; index < until; index++) {
-into[offset + index - from] = (int) get(listed[index]);
-}
-}
+    void read(int[] rows, int from, int until, int[] into, int offset) {
+        int[] listed = rows == null ? Vectors.ascending(until) : rows;
+        for (int index = from; index < until; index++) {
+            into[offset + index - from] = (int) get(listed[index]);
+        }
+    }
 
-private void readRange(int from, int until, long[] into, int shift) {
+    private void readRange(int from, int until, long[] into, int shift) {
         int index = from;
         for (; 4 * bits <= MOST_UNALIGNED_BITS && index + 3 < until; index += 4) {
             long word = bitsFrom((long) index * bits);
@@ -96,29 +96,29 @@ private void readRange(int from, int until, long[] into, int shift) {
     }
 
     /** As {@link SortedColumns#find}. */
-long find(int from, int until, long value) {
-int first = get(from) >= value ? from : firstAbove(from, until, value - 1);
-if (first == until || get(first) != value) {
-return SortedColumns.rows(first, first);
-}
-int end = first + 1;
-if (end < until && get(end) == value) {
-end = get(until - 1) == value ? until : firstAbove(end, until, value);
-}
-return SortedColumns.rows(first, end);
-}
+    long find(int from, int until, long value) {
+        int first = get(from) >= value ? from : firstAbove(from, until, value - 1);
+        if (first == until || get(first) != value) {
+            return SortedColumns.rows(first, first);
+        }
+        int end = first + 1;
+        if (end < until && get(end) == value) {
+            end = get(until - 1) == value ? until : firstAbove(end, until, value);
+        }
+        return SortedColumns.rows(first, end);
+    }
 
-/** The value at {@code from} is not above. The next one is tried first, and the search has no other branch to mispredict. */
-private int firstAbove(int from, int until, long value) {
-if (from + 1 == until || get(from + 1) > value) {
-return from + 1;
-}
-int below = from;
-for (int length = until - from; length > 1; length -= length >>> 1) {
-below += (length >>> 1) & ~KeyOrder.lessMask(value, get(below + (length >>> 1)));
-}
-return below + 1;
-}
+    /** The value at {@code from} is not above. The next one is tried first, and the search has no other branch to mispredict. */
+    private int firstAbove(int from, int until, long value) {
+        if (from + 1 == until || get(from + 1) > value) {
+            return from + 1;
+        }
+        int below = from;
+        for (int length = until - from; length > 1; length -= length >>> 1) {
+            below += (length >>> 1) & ~KeyOrder.lessMask(value, get(below + (length >>> 1)));
+        }
+        return below + 1;
+    }
 
     static void write(long[] values, int from, int until, ByteWriter out) {
         long least = from == until ? 0 : values[from];

@@ -7,7 +7,7 @@ import dev.shunt.value.RowCodec;
 import java.math.BigDecimal;
 
 /** One column's values for some rows. Its arrays never change, and may be longer than there are rows. */
-public sealed interface Vector {
+public sealed interface Vector permits Vector.Longs, Vector.Decimals, Vector.Coded, Utf8Vector {
     /** No batch has more rows. */
     int MOST_ROWS = 1024;
 
@@ -76,18 +76,18 @@ public sealed interface Vector {
                 selected[index] = values[rows[index]];
             }
             return new Longs(form, selected, nulls == null ? null : selectNulls(rows, count));
-}
+        }
 
-/** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
-private boolean[] selectNulls(int[] rows, int count) {
-var selected = new boolean[count];
-boolean any = false;
-for (int index = 0; index < count; index++) {
-selected[index] = nulls[rows[index]];
-any |= selected[index];
-}
-return any ? selected : null;
-}
+        /** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
+        private boolean[] selectNulls(int[] rows, int count) {
+            var selected = new boolean[count];
+            boolean any = false;
+            for (int index = 0; index < count; index++) {
+                selected[index] = nulls[rows[index]];
+                any |= selected[index];
+            }
+            return any ? selected : null;
+        }
     }
 
     /**

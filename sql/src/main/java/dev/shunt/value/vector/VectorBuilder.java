@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Collects values as longs for as long as they share a form, or are numerics that one scale can hold, and from then on in a
- * dictionary.
+ * dictionary. If the first text comes as bytes, it keeps the short ones after it so too.
  */
 public final class VectorBuilder {
     private final int capacity;
@@ -23,6 +23,9 @@ public final class VectorBuilder {
 
     /** Null until two numerics differ in scale. */
     private byte[] scales;
+
+    /** Null unless the first value was a text in bytes, and once there is a dictionary. */
+    private Utf8Builder texts;
 
     private Dictionary dictionary;
     private int[] codes;
@@ -45,6 +48,8 @@ public final class VectorBuilder {
         LongForm its = codes == null ? LongForm.of(value) : null;
         if (value == null) {
             addNulls(1);
+        } else if (texts != null && value instanceof String text && texts.trySet(size, text)) {
+            size++;
         } else if (its == null || !tryAdd(its, its.toLong(value))) {
             int code = dictionary().codeOf(value);
             codes[size++] = code;
@@ -63,7 +68,7 @@ public final class VectorBuilder {
     public void addNulls(int count) {
         if (codes != null) {
             Arrays.fill(codes, size, size + count, dictionary.codeOf(null));
-        } else {
+        } else if (texts == null) {
             Arrays.fill(nulls(), size, size + count, true);
         }
         size += count;
@@ -74,9 +79,23 @@ public final class VectorBuilder {
             add(other.form(), other.values()[row]);
         } else if (vector instanceof Vector.Decimals other && !other.isNull(row)) {
             add(LongForm.numeric(other.scales()[row]), other.digits(row));
-        } else {
+        } else if (!(vector instanceof Utf8Vector other && tryAddUtf8(other.bytes(), other.spans()[row]))) {
             add(vector.get(row));
         }
+    }
+
+    /** Adds a text or NULL without decoding it, if those so far allow that. */
+    boolean tryAddUtf8(byte[] bytes, long span) {
+        if (texts == null && form == null && codes == null) {
+            texts = new Utf8Builder(capacity);
+        }
+        boolean added = texts != null && texts.trySet(size, bytes, span);
+        size += added ? 1 : 0;
+        return added;
+    }
+
+    boolean hasUtf8() {
+        return texts != null;
     }
 
     /** Adds the values of the rows from one up to another. */
@@ -93,35 +112,37 @@ public final class VectorBuilder {
             copyLongs(other, rows, from, until);
         } else if (vector instanceof Vector.Decimals other && amounts) {
             add(other.values(), rows, from, until);
-        } else if (vector instanceof Vector.Coded other && other.dictionary().length == 1 && other.dictionary()[0] == null) {
-addNulls(until - from);
-} else if (!tryAddDecimals(vector, rows, from, until)) {
-addEach(vector, rows, from, until);
-}
-}
+        } else if (vector instanceof Vector.Coded other
+                && other.dictionary().length == 1
+                && other.dictionary()[0] == null) {
+            addNulls(until - from);
+        } else if (!tryAddDecimals(vector, rows, from, until)) {
+            addEach(vector, rows, from, until);
+        }
+    }
 
-/** For numerics whose scales differ from each other's, or from those so far. */
-private boolean tryAddDecimals(Vector vector, int[] rows, int from, int until) {
-Vector.Longs numbers = Vectors.longsOf(vector);
-if (numbers == null || !(hasOrTakesForm(numbers.form()) || (form != null && tryShareScale(numbers.form())))) {
-return false;
-}
-int first = size;
-copyLongs(numbers, rows, from, until);
-if (!tryRescale(first, form.scale() - numbers.form().scale())) {
-size = first;
-return false;
-}
-if (vector instanceof Vector.Decimals decimals) {
-startScales();
-for (int index = from; index < until; index++) {
-scales[first + index - from] = decimals.scales()[rows == null ? index : rows[index]];
-}
-} else if (scales != null) {
-Arrays.fill(scales, first, size, (byte) numbers.form().scale());
-}
-return true;
-}
+    /** For numerics whose scales differ from each other's, or from those so far. */
+    private boolean tryAddDecimals(Vector vector, int[] rows, int from, int until) {
+        Vector.Longs numbers = Vectors.longsOf(vector);
+        if (numbers == null || !(hasOrTakesForm(numbers.form()) || tryShareScale(numbers.form()))) {
+            return false;
+        }
+        int first = size;
+        copyLongs(numbers, rows, from, until);
+        if (!tryRescale(first, form.scale() - numbers.form().scale())) {
+            size = first;
+            return false;
+        }
+        if (vector instanceof Vector.Decimals decimals) {
+            startScales();
+            for (int index = from; index < until; index++) {
+                scales[first + index - from] = decimals.scales()[rows == null ? index : rows[index]];
+            }
+        } else if (scales != null) {
+            Arrays.fill(scales, first, size, (byte) numbers.form().scale());
+        }
+        return true;
+    }
 
     private void addEach(Vector vector, int[] rows, int from, int until) {
         for (int index = from; index < until; index++) {
@@ -165,7 +186,7 @@ return true;
     }
 
     private boolean hasOrTakesForm(LongForm its) {
-        if (form == null && codes == null) {
+        if (form == null && codes == null && texts == null) {
             form = its;
             longs = new long[capacity];
         }
@@ -175,52 +196,52 @@ return true;
     /** Fails, and changes no value, if longs cannot hold this one beside the others. */
     private boolean tryAdd(LongForm its, long bits) {
         if (!hasOrTakesForm(its) && !tryShareScale(its)) {
-return false;
-}
-longs[size++] = bits;
-if (!tryRescale(size - 1, form.scale() - its.scale())) {
-size--;
-return false;
-}
-if (scales != null) {
-scales[size - 1] = (byte) its.scale();
-}
-return true;
-}
+            return false;
+        }
+        longs[size++] = bits;
+        if (!tryRescale(size - 1, form.scale() - its.scale())) {
+            size--;
+            return false;
+        }
+        if (scales != null) {
+            scales[size - 1] = (byte) its.scale();
+        }
+        return true;
+    }
 
-/** Brings the values so far to a scale that is at least that of another form. */
-private boolean tryShareScale(LongForm its) {
-if (!isDecimal(its) || !isDecimal(form) || !tryRescale(0, its.scale() - form.scale())) {
-return false;
-}
-if (!amounts) {
-startScales();
-}
-form = its.number() > form.number() ? its : form;
-return true;
-}
+    /** Brings the values so far to a scale that is at least that of another form. */
+    private boolean tryShareScale(LongForm its) {
+        if (form == null || !isDecimal(its) || !isDecimal(form) || !tryRescale(0, its.scale() - form.scale())) {
+            return false;
+        }
+        if (!amounts) {
+            startScales();
+        }
+        form = its.number() > form.number() ? its : form;
+        return true;
+    }
 
     private boolean isDecimal(LongForm its) {
         return its.kind() == LongForm.Kind.NUMERIC || (amounts && its == LongForm.INTEGER);
     }
 
     /** Gives the values from one row on more decimals. It changes none unless all fit. */
-private boolean tryRescale(int first, int more) {
-if (more <= 0) {
-return true;
-}
-long factor = more < Numerics.COMPACT_DIGITS ? Numerics.powerOfTen(more) : 0;
-long limit = factor == 0 ? 0 : Long.MAX_VALUE / factor;
-for (int row = first; row < size; row++) {
-if ((longs[row] > limit || longs[row] < -limit) && (nulls == null || !nulls[row])) {
-return false;
-}
-}
-for (int row = first; row < size; row++) {
-longs[row] *= factor;
-}
-return true;
-}
+    private boolean tryRescale(int first, int more) {
+        if (more <= 0) {
+            return true;
+        }
+        long factor = more < Numerics.COMPACT_DIGITS ? Numerics.powerOfTen(more) : 0;
+        long limit = factor == 0 ? 0 : Long.MAX_VALUE / factor;
+        for (int row = first; row < size; row++) {
+            if ((longs[row] > limit || longs[row] < -limit) && (nulls == null || !nulls[row])) {
+                return false;
+            }
+        }
+        for (int row = first; row < size; row++) {
+            longs[row] *= factor;
+        }
+        return true;
+    }
 
     private void startScales() {
         if (scales == null) {
@@ -235,7 +256,7 @@ return true;
     }
 
     boolean needsDictionary(Object value) {
-        return codes != null || value instanceof String || (value != null && LongForm.of(value) == null);
+        return codes != null || (value instanceof String ? texts == null : value != null && LongForm.of(value) == null);
     }
 
     /** Counts some more rows, which the caller puts into the arrays, and returns the first of them. */
@@ -263,6 +284,7 @@ return true;
         if (dictionary == null) {
             Vector sofar = size == 0 ? null : build();
             form = null;
+            texts = null;
             dictionary = new Dictionary();
             codes = new int[capacity];
             for (int row = 0; row < size; row++) {
@@ -277,18 +299,18 @@ return true;
             return new Vector.Coded(dictionary.values(), codes);
         }
         if (form == null) {
-            return Vectors.nulls(size);
+            return texts == null ? Vectors.nulls(size) : texts.build();
         }
         var values = new Vector.Longs(form, longs, hasNull() ? nulls : null);
-return scales == null ? values : new Vector.Decimals(values, scales);
-}
+        return scales == null ? values : new Vector.Decimals(values, scales);
+    }
 
-private boolean hasNull() {
-for (int row = 0; nulls != null && row < size; row++) {
-if (nulls[row]) {
-return true;
-}
-}
-return false;
-}
+    private boolean hasNull() {
+        for (int row = 0; nulls != null && row < size; row++) {
+            if (nulls[row]) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

@@ -5,6 +5,7 @@ import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Makes vectors of any length. */
@@ -19,16 +20,16 @@ public final class Vectors {
     /** An array that starts with the numbers from 0 up to {@code count}. It may be shared, and must not be changed. */
     public static int[] ascending(int count) {
         return count <= ASCENDING.length ? ASCENDING : newAscending(count);
-}
+    }
 
-/** Just those numbers, in an array that is the caller's. */
-public static int[] newAscending(int count) {
-int[] numbers = Arrays.copyOf(ASCENDING, count);
-for (int index = ASCENDING.length; index < count; index++) {
-numbers[index] = index;
-}
-return numbers;
-}
+    /** Just those numbers, in an array that is the caller's. */
+    public static int[] newAscending(int count) {
+        int[] numbers = Arrays.copyOf(ASCENDING, count);
+        for (int index = ASCENDING.length; index < count; index++) {
+            numbers[index] = index;
+        }
+        return numbers;
+    }
 
     /** So many NULLs. */
     public static Vector nulls(int count) {
@@ -56,29 +57,29 @@ return numbers;
     }
 
     /** For each row, 1 if a condition is TRUE, and 0 if it is FALSE or NULL. The array may be the vector's own. */
-public static long[] truths(Vector condition, int size) {
-if (condition instanceof Vector.Longs longs) {
-return zeroForNull(longs, size);
-}
-var truths = new long[size];
-for (int row = 0; row < size; row++) {
-truths[row] = condition.isTrue(row) ? 1 : 0;
-}
-return truths;
-}
+    public static long[] truths(Vector condition, int size) {
+        if (condition instanceof Vector.Longs longs) {
+            return zeroForNull(longs, size);
+        }
+        var truths = new long[size];
+        for (int row = 0; row < size; row++) {
+            truths[row] = condition.isTrue(row) ? 1 : 0;
+        }
+        return truths;
+    }
 
-/** The array may be the vector's own. */
-public static long[] zeroForNull(Vector.Longs vector, int size) {
-long[] values = vector.values();
-boolean[] nulls = vector.nulls();
-long[] results = nulls == null ? values : new long[size];
-for (int row = 0; nulls != null && row < size; row++) {
-results[row] = values[row] & ((nulls[row] ? 1 : 0) - 1);
-}
-return results;
-}
+    /** The array may be the vector's own. */
+    public static long[] zeroForNull(Vector.Longs vector, int size) {
+        long[] values = vector.values();
+        boolean[] nulls = vector.nulls();
+        long[] results = nulls == null ? values : new long[size];
+        for (int row = 0; nulls != null && row < size; row++) {
+            results[row] = values[row] & ((nulls[row] ? 1 : 0) - 1);
+        }
+        return results;
+    }
 
-/** The first {@code size} values, with NULL in the rows that are flagged. The flags must not be changed afterwards. */
+    /** The first {@code size} values, with NULL in the rows that are flagged. The flags must not be changed afterwards. */
     public static Vector nullWhere(boolean[] flags, Vector vector, int size) {
         return switch (vector) {
             case Vector.Longs(LongForm form, long[] values, boolean[] nulls) -> {
@@ -90,6 +91,13 @@ return results;
             }
             case Vector.Decimals(Vector.Longs values, byte[] scales) ->
                 new Vector.Decimals((Vector.Longs) nullWhere(flags, values, size), scales);
+            case Utf8Vector(byte[] bytes, long[] spans) -> {
+                var kept = new long[size];
+                for (int row = 0; row < size; row++) {
+                    kept[row] = flags[row] ? Utf8Vector.NULL : spans[row];
+                }
+                yield new Utf8Vector(bytes, kept);
+            }
             case Vector.Coded all -> {
                 Vector.Coded few = all.dictionary().length > Vector.MOST_ROWS ? (Vector.Coded) trimmed(all, size) : all;
                 int none = few.dictionary().length;
@@ -112,6 +120,8 @@ return results;
                         nulls == null ? null : Arrays.copyOfRange(nulls, from, until));
             case Vector.Decimals(Vector.Longs values, byte[] scales) ->
                 new Vector.Decimals((Vector.Longs) slice(values, from, until), Arrays.copyOfRange(scales, from, until));
+            case Utf8Vector(byte[] bytes, long[] spans) ->
+                new Utf8Vector(bytes, Arrays.copyOfRange(spans, from, until));
             case Vector.Coded(Object[] dictionary, int[] codes) ->
                 new Vector.Coded(dictionary, Arrays.copyOfRange(codes, from, until));
         };
@@ -130,6 +140,31 @@ return results;
         return all.build();
     }
 
+    /** Whether two values are written alike, so 1.0 is not 1.00. */
+    public static boolean areAlike(Vector one, int row, Vector other, int otherRow) {
+        if (one instanceof Vector.Longs ones && other instanceof Vector.Longs others && ones.form() == others.form()) {
+            boolean isNull = ones.isNull(row);
+            return isNull == others.isNull(otherRow) && (isNull || ones.values()[row] == others.values()[otherRow]);
+        }
+        if (one instanceof Utf8Vector ones && other instanceof Utf8Vector others) {
+            return ones.isEqual(row, others, otherRow);
+        }
+        if (one instanceof Vector.Decimals ones
+                && other instanceof Vector.Decimals others
+                && ones.values().form() == others.values().form()) {
+            return areAlike(ones.values(), row, others.values(), otherRow)
+                    && (ones.scales()[row] == others.scales()[otherRow] || ones.isNull(row));
+        }
+        return areAlike(one.get(row), other.get(otherRow));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Rows that share a long value need not encode it.
+    private static boolean areAlike(Object one, Object other) {
+        return one == other || one == null || other == null || one instanceof String || one instanceof Number
+                ? Objects.equals(one, other)
+                : Arrays.equals(RowCodec.encode(new Object[] {one}), RowCodec.encode(new Object[] {other}));
+    }
+
     public static boolean isAllNull(Vector vector, int size) {
         for (int row = 0; row < size; row++) {
             if (!vector.isNull(row)) {
@@ -139,20 +174,36 @@ return results;
         return true;
     }
 
-    /** Whether the first so many rows seem to have far fewer distinct values. */
-    public static boolean repeats(Vector.Coded vector, int size) {
-        return Dictionary.repeats(vector, 0, size);
+    /** For a vector without longs: whether the first so many rows seem to have far fewer distinct values. */
+    public static boolean repeats(Vector vector, int size) {
+        return vector instanceof Utf8Vector texts
+                ? texts.repeats(size)
+                : Dictionary.repeats((Vector.Coded) vector, 0, size);
     }
 
-    /** The same values, with each in the dictionary once. */
-    public static Vector.Coded distinct(Vector.Coded vector, int size) {
+    /** The values of a vector without longs, with each in the dictionary once. */
+    public static Vector.Coded distinct(Vector vector, int size) {
+        if (vector instanceof Utf8Vector texts) {
+            return texts.decodeDistinct(size);
+        }
         var dictionary = new Dictionary();
-        int[] codes = dictionary.codesOf(vector, 0, size);
+        int[] codes = dictionary.codesOf((Vector.Coded) vector, 0, size);
         return new Vector.Coded(dictionary.values(), codes);
     }
 
-    /** The same values, in a vector that keeps no others alive. A selection has the dictionary of all that it was taken from. */
+    /** The same values, with any texts as strings. */
+    public static Vector decoded(Vector vector, int size) {
+        if (vector instanceof Utf8Vector texts) {
+            return texts.repeats(size) ? texts.decodeDistinct(size) : texts.decode(size);
+        }
+        return vector;
+    }
+
+    /** The same values, in a vector that keeps few others alive. A selection has the dictionary or the bytes of all that it was taken from. */
     public static Vector trimmed(Vector vector, int size) {
+        if (vector instanceof Utf8Vector texts && 2L * texts.bytes().length > 3 * texts.totalLength(size)) {
+            return concatenate(new Vector[] {texts}, new int[] {size});
+        }
         return vector instanceof Vector.Coded coded && coded.dictionary().length > size
                 ? distinct(coded, size)
                 : vector;
@@ -161,7 +212,8 @@ return results;
     /** About how much of the heap the first {@code size} values take, once they are {@linkplain #trimmed trimmed}. */
     public static long heapBytes(Vector vector, int size) {
         if (!(vector instanceof Vector.Coded(Object[] dictionary, int[] codes))) {
-            return (long) Long.BYTES * size;
+            return (long) Long.BYTES * size
+                    + (vector instanceof Utf8Vector texts ? texts.totalLength(size) * 9 / 8 : 0);
         }
         long bytes = (long) Integer.BYTES * size;
         boolean byRow = dictionary.length > size;
