@@ -145,7 +145,11 @@ public final class ByteWriter {
 
     private void reserve(int count) {
         if (count > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), 2 * bytes.length));
-        }
-    }
+            grow(count);
+}
+}
+
+private void grow(int count) {
+bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), 2 * bytes.length));
+}
 }

@@ -86,13 +86,23 @@ public final class VectorBuilder {
 
     /** Adds a text or NULL without decoding it, if those so far allow that. */
     boolean tryAddUtf8(byte[] bytes, long span) {
-        if (texts == null && form == null && codes == null) {
-            texts = new Utf8Builder(capacity);
-        }
-        boolean added = texts != null && texts.trySet(size, bytes, span);
-        size += added ? 1 : 0;
-        return added;
-    }
+        boolean added = hasOrTakesUtf8() && texts.trySet(size, bytes, span);
+size += added ? 1 : 0;
+return added;
+}
+
+private boolean tryAddUtf8(Utf8Vector vector, int[] rows, int from, int until) {
+boolean added = rows == null && hasOrTakesUtf8() && texts.trySetAll(size, (Utf8Vector) Vectors.slice(vector, from, until));
+size += added ? until - from : 0;
+return added;
+}
+
+private boolean hasOrTakesUtf8() {
+if (texts == null && form == null && codes == null) {
+texts = new Utf8Builder(capacity);
+}
+return texts != null;
+}
 
     boolean hasUtf8() {
         return texts != null;
@@ -116,7 +126,7 @@ public final class VectorBuilder {
                 && other.dictionary().length == 1
                 && other.dictionary()[0] == null) {
             addNulls(until - from);
-        } else if (!tryAddDecimals(vector, rows, from, until)) {
+        } else if (!(vector instanceof Utf8Vector other ? tryAddUtf8(other, rows, from, until) : tryAddDecimals(vector, rows, from, until))) {
             addEach(vector, rows, from, until);
         }
     }
