@@ -27,7 +27,7 @@ final class FailureKernel {
 
     static Kernel of(KernelOperands o) {
         var suspicions = new LinkedHashMap<Call, Suspicion>();
-        if (!collect(o.call().argument(0), o.compiler(), suspicions)) {
+        if (!collect(o.call().argument(0), true, o.compiler(), suspicions)) {
             return null;
         }
         Kernel exact = o.compiler().byRow(o.call());
@@ -51,8 +51,12 @@ final class FailureKernel {
         };
     }
 
-    /** Returns false if that would take a call that is not cheap, as rows that never reach it must not compute it. */
-    private static boolean collect(Expression part, Kernel.Compiler compiler, Map<Call, Suspicion> suspicions) {
+    /**
+ * Returns false if that would take a call that is not cheap, as rows that never reach it must not compute it.
+ *
+ * @param unguarded whether it lies under no CASE, AND or the like, so that the whole expression computes it for all rows too
+ */
+private static boolean collect(Expression part, boolean unguarded, Kernel.Compiler compiler, Map<Call, Suspicion> suspicions) {
         if (!(part instanceof Call call) || suspicions.containsKey(call) || !canFail(call)) {
             return true;
         }
@@ -62,7 +66,7 @@ final class FailureKernel {
         if (call.function() == Function.CASE) {
             Kernel guarded = compiler.compile(inBranches(call));
             suspicions.put(call, (batch, suspects) -> markFailed(guarded.apply(batch), suspects));
-            return IntStream.range(0, call.arguments().size() / 2)
+            return IntStream.range(unguarded ? 1 : 0, call.arguments().size() / 2)
                     .allMatch(branch -> compiler.isCheap(call.argument(2 * branch)));
         }
         List<Expression> operands = call.arguments();
@@ -76,7 +80,7 @@ final class FailureKernel {
                     call,
                     (batch, suspects) -> markDivisions(
                             both.getFirst().apply(batch), both.getLast().apply(batch), suspects));
-        } else if (call.function().propagatesNull() && compiler.isCheap(call)) {
+        } else if (call.function().propagatesNull() && (unguarded || compiler.isCheap(call))) {
             operands = operandsOf(call, compiler).toList();
             Kernel result = compiler.compile(call);
             // A call that is taken in may fail although another operand is NULL.
@@ -86,7 +90,7 @@ final class FailureKernel {
         } else {
             return false;
         }
-        return operands.stream().allMatch(operand -> collect(operand, compiler, suspicions));
+        return operands.stream().allMatch(operand -> collect(operand, unguarded && call.function().propagatesNull(), compiler, suspicions));
     }
 
     private static boolean canFail(Expression part) {
