@@ -160,7 +160,7 @@ public record RowOrder(List<Part> parts) {
     }
 
     /** From ranks by the first {@code width} parts, which may have gaps, to ranks by all, which have none. */
-    public Ranks refine(int[] ranks, int width, WeightedBatch rows) {
+    public Ranks refine(Ranks ranks, int width, WeightedBatch rows) {
         return RowSorter.refine(rows, this, ranks, width);
     }
 

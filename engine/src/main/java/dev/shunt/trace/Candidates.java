@@ -28,7 +28,8 @@ final class Candidates {
         for (int place = from; place < until; place++) {
             indexes[kept] = indexes[place];
             blocks[kept] = blocks[place];
-            kept += lacking[place] == 0 ? 1 : 0;
+            // It is 1 if no bit is lacking. A comparison would be compiled to a branch.
+kept += Long.numberOfLeadingZeros(lacking[place]) / Long.SIZE;
         }
         return kept;
     }
