@@ -28,11 +28,24 @@ final class LoadedCopies {
 
     private final Map<LookupSide, Copy> copies = new ConcurrentHashMap<>();
     private final WorkContext memory;
+private final int freeBatches;
+private final int rowsForAProbe;
 
-    /** @param memory holds the copies until it is closed. One that does not fit stays where it is */
-    LoadedCopies(WorkContext memory) {
-        this.memory = memory;
-    }
+/** @param memory holds the copies until it is closed. One that does not fit stays where it is */
+LoadedCopies(WorkContext memory) {
+this(memory, FREE_BATCHES, ROWS_LOADED_FOR_A_PROBE);
+}
+
+private LoadedCopies(WorkContext memory, int freeBatches, int rowsForAProbe) {
+this.memory = memory;
+this.freeBatches = freeBatches;
+this.rowsForAProbe = rowsForAProbe;
+}
+
+/** For a scan that will go on to the last fact. It starts to load at once, and takes larger parts. */
+static LoadedCopies ofWholeScan(WorkContext memory) {
+return new LoadedCopies(memory, 0, 4 * ROWS_LOADED_FOR_A_PROBE);
+}
 
     /** A context for the copies of one cursor, which leaves the rest of the work's memory to what cannot do without. */
     static WorkContext shareOf(WorkContext work) {
@@ -70,11 +83,11 @@ final class LoadedCopies {
         /** Returns false if the copy does not fit. */
         boolean loadFor(int facts) {
             probes += facts;
-            if (probes <= (long) FREE_BATCHES * memory.sizes().batchRows()) {
+            if (probes <= (long) freeBatches * memory.sizes().batchRows()) {
                 return true;
             }
             try {
-                load((long) ROWS_LOADED_FOR_A_PROBE * facts);
+                load((long) rowsForAProbe * facts);
                 return true;
             } catch (WorkFailure.OutOfMemory | SqlException refusal) {
                 // A query's memory is refused with an error for its client.

@@ -59,7 +59,7 @@ public final class LookupOperator implements SourceOperator {
 
     @Override
     public StoreRows rows(Function<StoreId, StoreRows> all, WorkContext shared) {
-        return new LookedUpRows(plan, all, new LoadedCopies(shared));
+        return new LookedUpRows(plan, all, LoadedCopies.ofWholeScan(shared));
     }
 
     @Override
