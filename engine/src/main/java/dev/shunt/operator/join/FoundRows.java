@@ -4,32 +4,50 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 
-/**
- * What a lookup has found for some facts.
- *
- * @param rows of the lookup's side
- * @param rowOfFact for each fact, the index of its row, or -1
- */
-record FoundRows(WeightedBatch rows, int[] rowOfFact) {
+/** One side's rows for some facts. A column is put into the order of the facts only when it is asked for. */
+final class FoundRows {
     static final FoundRows NONE = new FoundRows(WeightedBatch.EMPTY, null);
 
-    /** Puts the lookup's columns among those of the facts. It uses up the indexes. */
-    void gather(LookupSide lookup, WeightedBatch facts) {
-        int size = facts.size();
-        boolean[] missing = null;
-        for (int fact = 0; rows.size() > 0 && fact < size; fact++) {
-            if (rowOfFact[fact] < 0) {
-                missing = missing == null ? new boolean[size] : missing;
-                missing[fact] = true;
-                rowOfFact[fact] = 0;
+    private final WeightedBatch rows;
+    private final int[] rowOfFact;
+
+    /** Null if every fact has a row. */
+    private boolean[] missing;
+
+    /** @param rowOfFact for each fact the index of its row, or -1. It takes the array over. Null if the rows are the facts */
+    FoundRows(WeightedBatch rows, int[] rowOfFact) {
+        this.rows = rows;
+        this.rowOfFact = rowOfFact;
+        int signs = 0;
+        for (int fact = 0; rowOfFact != null && fact < rowOfFact.length; fact++) {
+            signs |= rowOfFact[fact];
+        }
+        if (signs < 0) {
+            missing = new boolean[rowOfFact.length];
+            for (int fact = 0; fact < missing.length; fact++) {
+                missing[fact] = rowOfFact[fact] >>> (Integer.SIZE - 1) != 0;
+                rowOfFact[fact] = Math.max(0, rowOfFact[fact]);
             }
         }
-        for (int column : lookup.side.wanted) {
-            Vector values = rows.size() == 0
-                    ? JoinSide.NULLS
-                    : rows.columns()[lookup.side.keyWidth + column].select(rowOfFact, size);
-            facts.columns()[lookup.offset + column] =
-                    missing == null ? values : Vectors.nullWhere(missing, values, size);
+    }
+
+    Vector column(int column, int facts) {
+        if (rows.size() == 0) {
+            return JoinSide.NULLS;
         }
+        Vector values = rowOfFact == null ? rows.columns()[column] : rows.columns()[column].select(rowOfFact, facts);
+        return missing == null ? values : Vectors.nullWhere(missing, values, facts);
+    }
+
+    /** For the first {@code count} of these facts. */
+    FoundRows select(int[] facts, int count) {
+        if (rows.size() == 0) {
+            return this;
+        }
+        int[] selected = KeyedRows.select(rowOfFact == null ? Vectors.ascending(rows.size()) : rowOfFact, facts, count);
+        for (int index = 0; missing != null && index < count; index++) {
+            selected[index] -= missing[facts[index]] ? 1 : 0;
+        }
+        return new FoundRows(rows, selected);
     }
 }
