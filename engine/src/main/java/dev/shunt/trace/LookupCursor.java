@@ -54,7 +54,9 @@ final class LookupCursor implements KeyedCursor {
         window = batchRows;
         buffer = new BlockBuffer(work);
         int spare = trace.runs().size() == 1 ? 0 : Math.min(SPARE_ROWS, NO_LIMIT - limit);
-        probe = new KeyProbe(trace, keys, batchRows, limit + spare, buffer);
+        // Spare rows are not given, so a step can find more than a batch.
+int mostRows = batchRows + batchRows * spare / Math.max(1, limit);
+probe = new KeyProbe(trace, keys, mostRows, limit + spare, buffer);
         nextKey = trace.runs().isEmpty() || limit == 0 ? keys.size() : 0;
     }
 
@@ -105,7 +107,8 @@ final class LookupCursor implements KeyedCursor {
             range = new RangeCursor(trace, PositionRange.within(keys.encoded().get(nextKey)), firstRows, columns, work);
             leftInRange = limit;
         }
-        window = Math.clamp(2L * (nextKey - first), window / 2 + 1, batchRows);
+        int reached = nextKey - first;
+window = Math.clamp(reached + (reached == window ? reached : reached / 4L), window / 2 + 1, batchRows);
     }
 
     private void sum(FoundRows found, int firstKey) {
