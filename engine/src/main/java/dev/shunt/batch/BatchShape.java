@@ -59,7 +59,7 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         int size = 0;
         WeightedBatch sample = pieces.getFirst();
         for (WeightedBatch piece : pieces) {
-            sample = size == 0 ? piece : sample;
+            sample = piece.size() > sample.size() ? piece : sample;
             size = Math.addExact(size, piece.size());
         }
         if (size == sample.size()) {
@@ -67,7 +67,9 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         }
         var columns = new Vector[width];
         for (int column = 0; column < width; column++) {
-            columns[column] = concatenate(pieces, column, size);
+            VectorBuilder values = newColumn(column, size);
+values.expect(sample.columns()[column]);
+columns[column] = concatenate(pieces, column, values);
         }
         var weights = new long[size];
         int offset = 0;
@@ -78,8 +80,7 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         return new WeightedBatch(columns, weights, size);
     }
 
-    private Vector concatenate(List<WeightedBatch> pieces, int column, int size) {
-        VectorBuilder values = newColumn(column, size);
+    private static Vector concatenate(List<WeightedBatch> pieces, int column, VectorBuilder values) {
         for (WeightedBatch piece : pieces) {
             if (piece.size() > 0) {
                 if (piece.columns()[column] == null) {

@@ -82,7 +82,12 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, start, position);
     }
 
-    String readUtf8(int length) {
+    /** The buffer itself, in which the {@link #position} counts. */
+public byte[] array() {
+return bytes;
+}
+
+String readUtf8(int length) {
         return new String(bytes, advance(length), length, StandardCharsets.UTF_8);
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.operator.table;
 
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
@@ -34,7 +35,7 @@ final class WrittenRows {
         var columns = new Vector[TableRows.columnOf(slots)];
         columns[TableRows.WIDTH] = new Vector.Longs(LongForm.INTEGER, widths, null);
         for (int slot = 0; slot < slots; slot++) {
-            columns[TableRows.columnOf(slot)] = values[slot].build();
+            columns[TableRows.columnOf(slot)] = Vectors.decodedIfFew(values[slot].build(), writes.size());
         }
         return new WeightedBatch(columns, weights, weights.length);
     }

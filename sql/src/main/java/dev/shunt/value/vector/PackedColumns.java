@@ -33,8 +33,7 @@ public final class PackedColumns implements SortedColumns {
     static final int HAS_NULLS = 64;
     static final int HAS_SCALES = 128;
 
-    /** So few distinct texts are worth decoding, as expressions then run once for each. */
-    private static final int FEW_VALUES = 16;
+    
 
     private static final long NO_TEXT = -1;
 
@@ -274,7 +273,7 @@ public final class PackedColumns implements SortedColumns {
     private void copyValues(int[] rows, int from, int until, VectorBuilder into) {
         var values = new Values();
         int index = from;
-        if (kind == PLAIN || into.hasUtf8() || values.count > Math.max(FEW_VALUES, rows() / 4)) {
+        if (kind == PLAIN || into.hasUtf8() || values.count > Math.max(Utf8Vector.FEW_VALUES, rows() / 4)) {
             index = copyUtf8(values, rows, from, until, into);
         }
         int[] known = kind == DICTIONARY && until - index > 1 ? new int[values.count] : null;

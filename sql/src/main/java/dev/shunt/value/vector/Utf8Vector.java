@@ -18,7 +18,10 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
     /** Rows that share a value each get a copy when they are gathered, so longer texts are held as strings. */
     static final int MOST_TEXT_BYTES = 1024;
 
-    static final long NULL = Long.MIN_VALUE;
+    /** So few distinct texts are worth decoding, as expressions then run once for each. */
+static final int FEW_VALUES = 16;
+
+static final long NULL = Long.MIN_VALUE;
 
     /** Each text once, and for each of some rows its place among them. */
     record Distinct(Utf8Vector texts, int[] codes) {
@@ -108,9 +111,12 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** Whether the first rows suggest that many are equal. */
     boolean repeats(int size) {
-        int sampled = Math.min(size, Dictionary.SAMPLED_ROWS);
-        return distinct(0, sampled).count() < sampled - 2;
-    }
+        return distinctInSample(size) < Math.min(size, Dictionary.SAMPLED_ROWS) - 2;
+}
+
+int distinctInSample(int size) {
+return distinct(0, Math.min(size, Dictionary.SAMPLED_ROWS)).count();
+}
 
     Distinct distinct(int from, int until) {
         int[] codes = hashes(from, until);

@@ -97,6 +97,13 @@ size += added ? until - from : 0;
 return added;
 }
 
+/** Tells of a vector that will be added. If its texts are bytes, any strings before them are encoded, which costs less than the reverse. */
+public void expect(Vector vector) {
+if (vector instanceof Utf8Vector) {
+var _ = hasOrTakesUtf8();
+}
+}
+
 private boolean hasOrTakesUtf8() {
 if (texts == null && form == null && codes == null) {
 texts = new Utf8Builder(capacity);
@@ -188,11 +195,20 @@ return texts != null;
     /** Adds the next value that {@link RowCodec} wrote. */
     public void read(ByteReader in) {
         LongForm its = RowCodec.nextForm(in);
-        if (its == null) {
-            add(RowCodec.read(in));
-        } else {
-            add(its, RowCodec.readLong(in));
-        }
+        if (its != null) {
+add(its, RowCodec.readLong(in));
+return;
+}
+int start = in.position();
+int text = RowCodec.startOfUtf8(in.array(), start);
+if (text < 0) {
+add(RowCodec.read(in));
+return;
+}
+RowCodec.skip(in);
+if (!tryAddUtf8(in.array(), Utf8Vector.span(text, in.position() - text))) {
+add(RowCodec.read(in.array(), start));
+}
     }
 
     private boolean hasOrTakesForm(LongForm its) {
