@@ -68,8 +68,8 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         var columns = new Vector[width];
         for (int column = 0; column < width; column++) {
             VectorBuilder values = newColumn(column, size);
-values.expect(sample.columns()[column]);
-columns[column] = concatenate(pieces, column, values);
+            values.expect(sample.columns()[column]);
+            columns[column] = concatenate(pieces, column, values);
         }
         var weights = new long[size];
         int offset = 0;

@@ -15,7 +15,7 @@ final class RadixSort {
     /** How often the keys must repeat on average for hashing to pay. */
     private static final int LEAST_REPEATS = 8;
 
-private static final int MOST_WORDS_FOR_A_KEY = 2;
+    private static final int MOST_WORDS_FOR_A_KEY = 2;
 
     private final long[] keys;
     private final int[] indexes;
@@ -37,9 +37,9 @@ private static final int MOST_WORDS_FOR_A_KEY = 2;
         int stretches = findStretches(from, until, bounds);
         if (stretches == 1) {
             return;
-}
-reserveSpares(size);
-long differing = 0;
+        }
+        reserveSpares(size);
+        long differing = 0;
         for (int place = from + 1; place < until; place++) {
             differing |= keys[place] ^ keys[from];
         }
@@ -52,58 +52,60 @@ long differing = 0;
     }
 
     /** The ranks of all keys, if they lie so close together, or repeat so often, that they need not be sorted for that. Otherwise null. */
-Ranks tryRank() {
-long least = keys[0];
-long greatest = least;
-for (long key : keys) {
-least = Math.min(least, key);
-greatest = Math.max(greatest, key);
-}
-long lastWord = (greatest - least) >>> 6;
-if (lastWord < (long) MOST_WORDS_FOR_A_KEY * keys.length) {
-return rankInBitmap(least, (int) lastWord + 1);
-}
-int count = keys.length <= FEW || findStretches(0, keys.length, new int[MOST_STRETCHES + 2]) <= MOST_STRETCHES ? -1 : group(0, keys.length);
-if (count < 0) {
-return null;
-}
-int[] groups = sortGroups(count);
-var rankOfGroup = new int[count];
-for (int rank = 0; rank < count; rank++) {
-rankOfGroup[groups[rank]] = rank;
-}
-for (int place = 0; place < keys.length; place++) {
-spareIndexes[place] = rankOfGroup[spareIndexes[place]];
-}
-return new Ranks(spareIndexes, count);
-}
+    Ranks tryRank() {
+        long least = keys[0];
+        long greatest = least;
+        for (long key : keys) {
+            least = Math.min(least, key);
+            greatest = Math.max(greatest, key);
+        }
+        long lastWord = (greatest - least) >>> 6;
+        if (lastWord < (long) MOST_WORDS_FOR_A_KEY * keys.length) {
+            return rankInBitmap(least, (int) lastWord + 1);
+        }
+        int count = keys.length <= FEW || findStretches(0, keys.length, new int[MOST_STRETCHES + 2]) <= MOST_STRETCHES
+                ? -1
+                : group(0, keys.length);
+        if (count < 0) {
+            return null;
+        }
+        int[] groups = sortGroups(count);
+        var rankOfGroup = new int[count];
+        for (int rank = 0; rank < count; rank++) {
+            rankOfGroup[groups[rank]] = rank;
+        }
+        for (int place = 0; place < keys.length; place++) {
+            spareIndexes[place] = rankOfGroup[spareIndexes[place]];
+        }
+        return new Ranks(spareIndexes, count);
+    }
 
-/** Each key sets a bit, and its rank is the number of those before it. */
-private Ranks rankInBitmap(long least, int wordCount) {
-var words = new long[wordCount];
-for (long key : keys) {
-words[(int) ((key - least) >>> 6)] |= 1L << (key - least);
-}
-var before = new int[wordCount + 1];
-for (int word = 0; word < wordCount; word++) {
-before[word + 1] = before[word] + Long.bitCount(words[word]);
-}
-var ranks = new int[keys.length];
-for (int place = 0; place < ranks.length; place++) {
-long bit = keys[place] - least;
-ranks[place] = before[(int) (bit >>> 6)] + Long.bitCount(words[(int) (bit >>> 6)] & ((1L << bit) - 1));
-}
-return new Ranks(ranks, before[wordCount]);
-}
+    /** Each key sets a bit, and its rank is the number of those before it. */
+    private Ranks rankInBitmap(long least, int wordCount) {
+        var words = new long[wordCount];
+        for (long key : keys) {
+            words[(int) ((key - least) >>> 6)] |= 1L << (key - least);
+        }
+        var before = new int[wordCount + 1];
+        for (int word = 0; word < wordCount; word++) {
+            before[word + 1] = before[word] + Long.bitCount(words[word]);
+        }
+        var ranks = new int[keys.length];
+        for (int place = 0; place < ranks.length; place++) {
+            long bit = keys[place] - least;
+            ranks[place] = before[(int) (bit >>> 6)] + Long.bitCount(words[(int) (bit >>> 6)] & ((1L << bit) - 1));
+        }
+        return new Ranks(ranks, before[wordCount]);
+    }
 
-private void reserveSpares(int size) {
-if (spareKeys == null || spareKeys.length < size) {
-spareKeys = new long[size];
-spareIndexes = new int[size];
-}
-}
+    private void reserveSpares(int size) {
+        if (spareKeys == null || spareKeys.length < size) {
+            spareKeys = new long[size];
+            spareIndexes = new int[size];
+        }
+    }
 
-/** Gives up once there are too many. */
+    /** Gives up once there are too many. */
     private int findStretches(int from, int until, int[] bounds) {
         int count = 1;
         bounds[0] = from;
@@ -160,8 +162,8 @@ spareIndexes = new int[size];
     }
 
     /** Leaves the distinct keys in the spare arrays, and for each place which of them it holds. Returns their number, or -1 if that is high. */
-private int group(int from, int until) {
-reserveSpares(until - from);
+    private int group(int from, int until) {
+        reserveSpares(until - from);
         int most = (until - from) / LEAST_REPEATS;
         var table = new int[4 * Integer.highestOneBit(most)];
         int count = 0;
@@ -172,7 +174,7 @@ reserveSpares(until - from);
             }
             if (table[slot] == 0) {
                 if (count == most) {
-return -1;
+                    return -1;
                 }
                 spareKeys[count++] = keys[place];
                 table[slot] = count;
@@ -180,25 +182,25 @@ return -1;
             spareIndexes[place - from] = table[slot] - 1;
         }
         return count;
-}
+    }
 
-private int[] sortGroups(int count) {
-int[] groups = Vectors.newAscending(count);
-new RadixSort(spareKeys, groups).sort(0, count);
-return groups;
-}
+    private int[] sortGroups(int count) {
+        int[] groups = Vectors.newAscending(count);
+        new RadixSort(spareKeys, groups).sort(0, count);
+        return groups;
+    }
 
-private boolean trySortByHashing(int from, int until) {
-int count = group(from, until);
-if (count < 0) {
-return false;
-}
+    private boolean trySortByHashing(int from, int until) {
+        int count = group(from, until);
+        if (count < 0) {
+            return false;
+        }
         var starts = new int[count];
         for (int place = 0; place < until - from; place++) {
             starts[spareIndexes[place]]++;
         }
         int[] groups = sortGroups(count);
-for (int rank = 0, start = from; rank < count; rank++) {
+        for (int rank = 0, start = from; rank < count; rank++) {
             int end = start + starts[groups[rank]];
             Arrays.fill(keys, start, end, spareKeys[rank]);
             starts[groups[rank]] = start;
@@ -207,8 +209,8 @@ for (int rank = 0, start = from; rank < count; rank++) {
         int[] before = Arrays.copyOfRange(indexes, from, until);
         for (int place = 0; place < before.length; place++) {
             indexes[starts[spareIndexes[place]]++] = before[place];
-}
-return true;
+        }
+        return true;
     }
 
     private void sortByDigits(int from, int until, long differing, int digitBits) {

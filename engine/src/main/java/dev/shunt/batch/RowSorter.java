@@ -35,8 +35,8 @@ final class RowSorter {
     private final long[] keys;
     private final RadixSort radix;
 
-/** The result, if it was found without sorting. */
-private Ranks counted;
+    /** The result, if it was found without sorting. */
+    private Ranks counted;
 
     private RowSorter(WeightedBatch rows, RowOrder by) {
         this.rows = rows;
@@ -57,26 +57,26 @@ private Ranks counted;
     /** The ranks have no gaps. */
     static Ranks rank(WeightedBatch rows, RowOrder by) {
         var sorter = new RowSorter(rows, by);
-sorter.sort(0, rows.size(), 0, 0);
-return sorter.counted == null ? sorter.ranks() : sorter.counted;
+        sorter.sort(0, rows.size(), 0, 0);
+        return sorter.counted == null ? sorter.ranks() : sorter.counted;
     }
 
     /** The same for rows of which the ranks by the first {@code width} parts are known. Those may have gaps. */
     static Ranks refine(WeightedBatch rows, RowOrder by, Ranks ranks, int width) {
-var sorter = new RowSorter(rows, by);
-var starts = new int[ranks.count() + 1];
-for (int row = 0; row < rows.size(); row++) {
-starts[ranks.ofRow()[row] + 1]++;
-}
-for (int rank = 1; rank < starts.length; rank++) {
-starts[rank] += starts[rank - 1];
-}
-for (int row = 0; row < rows.size(); row++) {
-int rank = ranks.ofRow()[row];
-sorter.keys[starts[rank]] = rank;
-sorter.order[starts[rank]++] = row;
-}
-sorter.sortTies(0, rows.size(), width, 0);
+        var sorter = new RowSorter(rows, by);
+        var starts = new int[ranks.count() + 1];
+        for (int row = 0; row < rows.size(); row++) {
+            starts[ranks.ofRow()[row] + 1]++;
+        }
+        for (int rank = 1; rank < starts.length; rank++) {
+            starts[rank] += starts[rank - 1];
+        }
+        for (int row = 0; row < rows.size(); row++) {
+            int rank = ranks.ofRow()[row];
+            sorter.keys[starts[rank]] = rank;
+            sorter.order[starts[rank]++] = row;
+        }
+        sorter.sortTies(0, rows.size(), width, 0);
         return sorter.ranks();
     }
 
@@ -103,10 +103,10 @@ sorter.sortTies(0, rows.size(), width, 0);
         int packed = packParts(from, until, part);
         if (packed == part && part < parts.size()) {
             sortByBytes(from, until, part, depth);
-return;
-}
-counted = depth == 0 && packed == parts.size() ? radix.tryRank() : null;
-if (counted == null) {
+            return;
+        }
+        counted = depth == 0 && packed == parts.size() ? radix.tryRank() : null;
+        if (counted == null) {
             radix.sort(from, until);
             sortTies(from, until, packed, depth);
         }

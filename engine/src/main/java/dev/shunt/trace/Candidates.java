@@ -29,7 +29,7 @@ final class Candidates {
             indexes[kept] = indexes[place];
             blocks[kept] = blocks[place];
             // It is 1 if no bit is lacking. A comparison would be compiled to a branch.
-kept += Long.numberOfLeadingZeros(lacking[place]) / Long.SIZE;
+            kept += Long.numberOfLeadingZeros(lacking[place]) / Long.SIZE;
         }
         return kept;
     }

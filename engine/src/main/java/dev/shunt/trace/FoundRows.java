@@ -182,7 +182,8 @@ final class FoundRows {
         }
         FoundRows contested = select(tied, ties);
         contested.decodeMissing(shape.order().columns()::get);
-        Ranks amongTies = shape.order().refine(new Ranks(startOfTie, size), width, new WeightedBatch(contested.decoded, null, ties));
+        Ranks amongTies = shape.order()
+                .refine(new Ranks(startOfTie, size), width, new WeightedBatch(contested.decoded, null, ties));
         var amongAll = new int[amongTies.count()];
         for (int tie = 0; tie < ties; tie++) {
             amongAll[amongTies.ofRow()[tie]] = startOfTie[tie];

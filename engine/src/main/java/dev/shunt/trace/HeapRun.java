@@ -137,9 +137,10 @@ final class HeapRun extends Run {
 
     @Override
     void narrow(RowOrder order, Candidates candidates) {
-        // Making a filter costs more than one search for about as many keys as there are rows, and an epoch's additions see no other.
-boolean dense = filter == null && candidates.count >= batch.size() / 4 && candidates.count / 2 <= batch.size();
-if (candidates.keys.width() >= shape.keyWidth() && !dense) {
+        // Making a filter costs more than one search for about as many keys as there are rows, and an epoch's additions
+        // see no other.
+        boolean dense = filter == null && candidates.count >= batch.size() / 4 && candidates.count / 2 <= batch.size();
+        if (candidates.keys.width() >= shape.keyWidth() && !dense) {
             BloomFilter own = filter;
             if (own == null) {
                 own = new BloomFilter(KeyHashes.of(shape.order(), shape.keyWidth(), batch), batch.size());

@@ -55,8 +55,8 @@ final class LookupCursor implements KeyedCursor {
         buffer = new BlockBuffer(work);
         int spare = trace.runs().size() == 1 ? 0 : Math.min(SPARE_ROWS, NO_LIMIT - limit);
         // Spare rows are not given, so a step can find more than a batch.
-int mostRows = batchRows + batchRows * spare / Math.max(1, limit);
-probe = new KeyProbe(trace, keys, mostRows, limit + spare, buffer);
+        int mostRows = batchRows + batchRows * spare / Math.max(1, limit);
+        probe = new KeyProbe(trace, keys, mostRows, limit + spare, buffer);
         nextKey = trace.runs().isEmpty() || limit == 0 ? keys.size() : 0;
     }
 
@@ -108,7 +108,7 @@ probe = new KeyProbe(trace, keys, mostRows, limit + spare, buffer);
             leftInRange = limit;
         }
         int reached = nextKey - first;
-window = Math.clamp(reached + (reached == window ? reached : reached / 4L), window / 2 + 1, batchRows);
+        window = Math.clamp(reached + (reached == window ? reached : reached / 4L), window / 2 + 1, batchRows);
     }
 
     private void sum(FoundRows found, int firstKey) {

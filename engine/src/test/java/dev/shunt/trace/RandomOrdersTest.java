@@ -1,6 +1,5 @@
 package dev.shunt.trace;
 
-import dev.shunt.dataflow.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.batch.BatchCursor;
@@ -12,6 +11,7 @@ import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Partitioner;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;

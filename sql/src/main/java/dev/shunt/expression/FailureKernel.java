@@ -52,11 +52,12 @@ final class FailureKernel {
     }
 
     /**
- * Returns false if that would take a call that is not cheap, as rows that never reach it must not compute it.
- *
- * @param unguarded whether it lies under no CASE, AND or the like, so that the whole expression computes it for all rows too
- */
-private static boolean collect(Expression part, boolean unguarded, Kernel.Compiler compiler, Map<Call, Suspicion> suspicions) {
+     * Returns false if that would take a call that is not cheap, as rows that never reach it must not compute it.
+     *
+     * @param unguarded whether it lies under no CASE, AND or the like, so that the whole expression computes it for all rows too
+     */
+    private static boolean collect(
+            Expression part, boolean unguarded, Kernel.Compiler compiler, Map<Call, Suspicion> suspicions) {
         if (!(part instanceof Call call) || suspicions.containsKey(call) || !canFail(call)) {
             return true;
         }
@@ -90,7 +91,9 @@ private static boolean collect(Expression part, boolean unguarded, Kernel.Compil
         } else {
             return false;
         }
-        return operands.stream().allMatch(operand -> collect(operand, unguarded && call.function().propagatesNull(), compiler, suspicions));
+        return operands.stream()
+                .allMatch(operand ->
+                        collect(operand, unguarded && call.function().propagatesNull(), compiler, suspicions));
     }
 
     private static boolean canFail(Expression part) {

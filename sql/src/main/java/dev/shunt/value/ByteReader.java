@@ -83,11 +83,11 @@ public final class ByteReader {
     }
 
     /** The buffer itself, in which the {@link #position} counts. */
-public byte[] array() {
-return bytes;
-}
+    public byte[] array() {
+        return bytes;
+    }
 
-String readUtf8(int length) {
+    String readUtf8(int length) {
         return new String(bytes, advance(length), length, StandardCharsets.UTF_8);
     }
 

@@ -146,10 +146,10 @@ public final class ByteWriter {
     private void reserve(int count) {
         if (count > bytes.length - size) {
             grow(count);
-}
-}
+        }
+    }
 
-private void grow(int count) {
-bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), 2 * bytes.length));
-}
+    private void grow(int count) {
+        bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), 2 * bytes.length));
+    }
 }

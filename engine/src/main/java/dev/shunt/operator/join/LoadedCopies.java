@@ -28,24 +28,24 @@ final class LoadedCopies {
 
     private final Map<LookupSide, Copy> copies = new ConcurrentHashMap<>();
     private final WorkContext memory;
-private final int freeBatches;
-private final int rowsForAProbe;
+    private final int freeBatches;
+    private final int rowsForAProbe;
 
-/** @param memory holds the copies until it is closed. One that does not fit stays where it is */
-LoadedCopies(WorkContext memory) {
-this(memory, FREE_BATCHES, ROWS_LOADED_FOR_A_PROBE);
-}
+    /** @param memory holds the copies until it is closed. One that does not fit stays where it is */
+    LoadedCopies(WorkContext memory) {
+        this(memory, FREE_BATCHES, ROWS_LOADED_FOR_A_PROBE);
+    }
 
-private LoadedCopies(WorkContext memory, int freeBatches, int rowsForAProbe) {
-this.memory = memory;
-this.freeBatches = freeBatches;
-this.rowsForAProbe = rowsForAProbe;
-}
+    private LoadedCopies(WorkContext memory, int freeBatches, int rowsForAProbe) {
+        this.memory = memory;
+        this.freeBatches = freeBatches;
+        this.rowsForAProbe = rowsForAProbe;
+    }
 
-/** For a scan that will go on to the last fact. It starts to load at once, and takes larger parts. */
-static LoadedCopies ofWholeScan(WorkContext memory) {
-return new LoadedCopies(memory, 0, 4 * ROWS_LOADED_FOR_A_PROBE);
-}
+    /** For a scan that will go on to the last fact. It starts to load at once, and takes larger parts. */
+    static LoadedCopies ofWholeScan(WorkContext memory) {
+        return new LoadedCopies(memory, 0, 4 * ROWS_LOADED_FOR_A_PROBE);
+    }
 
     /** A context for the copies of one cursor, which leaves the rest of the work's memory to what cannot do without. */
     static WorkContext shareOf(WorkContext work) {

@@ -39,16 +39,16 @@ final class LookupPlan {
     private final int width;
     private final int[] given;
 
-/** For each of the source's columns the lookup that it comes from, or null. */
-private final LookupSide[] lookupOfColumn;
+    /** For each of the source's columns the lookup that it comes from, or null. */
+    private final LookupSide[] lookupOfColumn;
 
     LookupPlan(Source.LookedUp source, Function<StoreId, Store> stores, IntPredicate wanted) {
         lookupCount = source.lookups().size();
         width = source.sides().stream().mapToInt(side -> side.columns().size()).sum();
         var needed = new BitSet();
         given = IntStream.range(0, width).filter(wanted).toArray();
-lookupOfColumn = new LookupSide[width];
-Arrays.stream(given).forEach(needed::set);
+        lookupOfColumn = new LookupSide[width];
+        Arrays.stream(given).forEach(needed::set);
         needed.or(Expressions.columns(source.filter()));
         int end = width;
         for (int number = lookupCount - 1; number >= 0; number--) {
@@ -56,14 +56,14 @@ Arrays.stream(given).forEach(needed::set);
             int offset = end - lookup.side().columns().size();
             if (!needed.get(offset, end).isEmpty()) {
                 lookups.addFirst(new LookupSide(source, number, offset, needed.get(offset, end), stores));
-Arrays.fill(lookupOfColumn, offset, end, lookups.getFirst());
+                Arrays.fill(lookupOfColumn, offset, end, lookups.getFirst());
                 lookup.key().forEach(part -> needed.or(Expressions.columns(part)));
             }
             end = offset;
         }
         Store store = stores.apply(source.rows().store());
         facts = new JoinSide(source.rows(), store, store.keyColumns().size(), needed.get(0, end));
-        
+
         schedule(source.filter());
     }
 
@@ -113,68 +113,71 @@ Arrays.fill(lookupOfColumn, offset, end, lookups.getFirst());
     WeightedBatch complete(WeightedBatch started, RowFinder finder, WorkContext work) {
         return work.evaluate(() -> {
             var rows = new Completion(started);
-for (Stage stage : stages) {
-switch (stage) {
-case LookupSide lookup -> rows.found[lookup.number] = finder.find(lookup, rows.keysOf(lookup), work);
-case Conjuncts(BatchFilter filter) -> {
-Batch passed = filter.apply(rows.batch);
-work.countSteps(rows.batch.size() - passed.size());
-if (passed.size() == 0) {
-return WeightedBatch.EMPTY;
-}
-rows.keep(passed.sourceRows(), passed.size());
-}
-}
-}
-return rows.result(started.columns().length);
-});
-}
+            for (Stage stage : stages) {
+                switch (stage) {
+                    case LookupSide lookup ->
+                        rows.found[lookup.number] = finder.find(lookup, rows.keysOf(lookup), work);
+                    case Conjuncts(BatchFilter filter) -> {
+                        Batch passed = filter.apply(rows.batch);
+                        work.countSteps(rows.batch.size() - passed.size());
+                        if (passed.size() == 0) {
+                            return WeightedBatch.EMPTY;
+                        }
+                        rows.keep(passed.sourceRows(), passed.size());
+                    }
+                }
+            }
+            return rows.result(started.columns().length);
+        });
+    }
 
-/** Some facts on their way through the stages. A filter narrows only each side's list of rows, and copies no column. */
-private final class Completion {
-private final FoundRows[] found = new FoundRows[lookupCount];
-private final AskedKeys[] keys = new AskedKeys[lookupCount];
-private FoundRows own;
-private WeightedBatch weights;
-private Batch batch;
+    /** Some facts on their way through the stages. A filter narrows only each side's list of rows, and copies no column. */
+    private final class Completion {
+        private final FoundRows[] found = new FoundRows[lookupCount];
+        private final AskedKeys[] keys = new AskedKeys[lookupCount];
+        private FoundRows own;
+        private WeightedBatch weights;
+        private Batch batch;
 
-Completion(WeightedBatch started) {
-own = new FoundRows(started, null);
-weights = new WeightedBatch(new Vector[0], started.weights(), started.size());
-batch = Batch.of(started.size(), this::gather);
-}
+        Completion(WeightedBatch started) {
+            own = new FoundRows(started, null);
+            weights = new WeightedBatch(new Vector[0], started.weights(), started.size());
+            batch = Batch.of(started.size(), this::gather);
+        }
 
-private Vector gather(int column) {
-LookupSide lookup = column < width ? lookupOfColumn[column] : null;
-return lookup == null ? own.column(column, weights.size()) : found[lookup.number].column(lookup.side.keyWidth + column - lookup.offset, weights.size());
-}
+        private Vector gather(int column) {
+            LookupSide lookup = column < width ? lookupOfColumn[column] : null;
+            return lookup == null
+                    ? own.column(column, weights.size())
+                    : found[lookup.number].column(lookup.side.keyWidth + column - lookup.offset, weights.size());
+        }
 
-AskedKeys keysOf(LookupSide lookup) {
-if (keys[lookup.firstWithSameKey] == null) {
-keys[lookup.firstWithSameKey] = new AskedKeys(lookup.keyOf(batch), weights);
-}
-return keys[lookup.firstWithSameKey];
-}
+        AskedKeys keysOf(LookupSide lookup) {
+            if (keys[lookup.firstWithSameKey] == null) {
+                keys[lookup.firstWithSameKey] = new AskedKeys(lookup.keyOf(batch), weights);
+            }
+            return keys[lookup.firstWithSameKey];
+        }
 
-void keep(int[] rows, int count) {
-if (count < weights.size()) {
-own = own.select(rows, count);
-Arrays.setAll(found, number -> found[number] == null ? null : found[number].select(rows, count));
-Arrays.fill(keys, null);
-weights = weights.select(rows, count);
-batch = Batch.of(count, this::gather);
-}
-}
+        void keep(int[] rows, int count) {
+            if (count < weights.size()) {
+                own = own.select(rows, count);
+                Arrays.setAll(found, number -> found[number] == null ? null : found[number].select(rows, count));
+                Arrays.fill(keys, null);
+                weights = weights.select(rows, count);
+                batch = Batch.of(count, this::gather);
+            }
+        }
 
-WeightedBatch result(int widthWithKey) {
-var columns = new Vector[widthWithKey];
-for (int column : given) {
-columns[column] = batch.column(column);
-}
-for (int column = width; column < widthWithKey; column++) {
-columns[column] = batch.column(column);
-}
-return new WeightedBatch(columns, weights.weights(), weights.size());
-}
-}
+        WeightedBatch result(int widthWithKey) {
+            var columns = new Vector[widthWithKey];
+            for (int column : given) {
+                columns[column] = batch.column(column);
+            }
+            for (int column = width; column < widthWithKey; column++) {
+                columns[column] = batch.column(column);
+            }
+            return new WeightedBatch(columns, weights.weights(), weights.size());
+        }
+    }
 }

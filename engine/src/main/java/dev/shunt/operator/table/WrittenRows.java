@@ -1,6 +1,5 @@
 package dev.shunt.operator.table;
 
-import dev.shunt.value.vector.Vectors;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
@@ -9,6 +8,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 

@@ -33,8 +33,6 @@ public final class PackedColumns implements SortedColumns {
     static final int HAS_NULLS = 64;
     static final int HAS_SCALES = 128;
 
-    
-
     private static final long NO_TEXT = -1;
 
     private final byte[] bytes;

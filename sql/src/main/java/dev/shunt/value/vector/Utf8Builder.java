@@ -35,29 +35,30 @@ final class Utf8Builder {
     }
 
     /** Sets the rows from one on to all of a vector's. Texts that lie one after another are copied together. */
-boolean trySetAll(int first, Utf8Vector texts) {
-int count = texts.spans().length;
-long needed = used + texts.totalLength(count);
-if (needed > MOST_BYTES) {
-return false;
-}
-if (needed > bytes.length) {
-grow(first + count, (int) needed);
-}
-for (int row = 0; row < count; ) {
-int from = texts.start(row);
-int until = from;
-for (; row < count && (texts.start(row) == until || texts.isNull(row)); row++) {
-spans[first + row] = texts.isNull(row) ? Utf8Vector.NULL : Utf8Vector.span(used + until - from, texts.length(row));
-until += texts.length(row);
-}
-System.arraycopy(texts.bytes(), from, bytes, used, until - from);
-used += until - from;
-}
-return true;
-}
+    boolean trySetAll(int first, Utf8Vector texts) {
+        int count = texts.spans().length;
+        long needed = used + texts.totalLength(count);
+        if (needed > MOST_BYTES) {
+            return false;
+        }
+        if (needed > bytes.length) {
+            grow(first + count, (int) needed);
+        }
+        for (int row = 0; row < count; ) {
+            int from = texts.start(row);
+            int until = from;
+            for (; row < count && (texts.start(row) == until || texts.isNull(row)); row++) {
+                spans[first + row] =
+                        texts.isNull(row) ? Utf8Vector.NULL : Utf8Vector.span(used + until - from, texts.length(row));
+                until += texts.length(row);
+            }
+            System.arraycopy(texts.bytes(), from, bytes, used, until - from);
+            used += until - from;
+        }
+        return true;
+    }
 
-boolean trySet(int row, String text) {
+    boolean trySet(int row, String text) {
         byte[] encoded = text.length() > Utf8Vector.MOST_TEXT_BYTES ? null : text.getBytes(StandardCharsets.UTF_8);
         return encoded != null && trySet(row, encoded, Utf8Vector.span(0, encoded.length));
     }

@@ -19,9 +19,9 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
     static final int MOST_TEXT_BYTES = 1024;
 
     /** So few distinct texts are worth decoding, as expressions then run once for each. */
-static final int FEW_VALUES = 16;
+    static final int FEW_VALUES = 16;
 
-static final long NULL = Long.MIN_VALUE;
+    static final long NULL = Long.MIN_VALUE;
 
     /** Each text once, and for each of some rows its place among them. */
     record Distinct(Utf8Vector texts, int[] codes) {
@@ -112,11 +112,11 @@ static final long NULL = Long.MIN_VALUE;
     /** Whether the first rows suggest that many are equal. */
     boolean repeats(int size) {
         return distinctInSample(size) < Math.min(size, Dictionary.SAMPLED_ROWS) - 2;
-}
+    }
 
-int distinctInSample(int size) {
-return distinct(0, Math.min(size, Dictionary.SAMPLED_ROWS)).count();
-}
+    int distinctInSample(int size) {
+        return distinct(0, Math.min(size, Dictionary.SAMPLED_ROWS)).count();
+    }
 
     Distinct distinct(int from, int until) {
         int[] codes = hashes(from, until);

@@ -87,29 +87,31 @@ public final class VectorBuilder {
     /** Adds a text or NULL without decoding it, if those so far allow that. */
     boolean tryAddUtf8(byte[] bytes, long span) {
         boolean added = hasOrTakesUtf8() && texts.trySet(size, bytes, span);
-size += added ? 1 : 0;
-return added;
-}
+        size += added ? 1 : 0;
+        return added;
+    }
 
-private boolean tryAddUtf8(Utf8Vector vector, int[] rows, int from, int until) {
-boolean added = rows == null && hasOrTakesUtf8() && texts.trySetAll(size, (Utf8Vector) Vectors.slice(vector, from, until));
-size += added ? until - from : 0;
-return added;
-}
+    private boolean tryAddUtf8(Utf8Vector vector, int[] rows, int from, int until) {
+        boolean added = rows == null
+                && hasOrTakesUtf8()
+                && texts.trySetAll(size, (Utf8Vector) Vectors.slice(vector, from, until));
+        size += added ? until - from : 0;
+        return added;
+    }
 
-/** Tells of a vector that will be added. If its texts are bytes, any strings before them are encoded, which costs less than the reverse. */
-public void expect(Vector vector) {
-if (vector instanceof Utf8Vector) {
-var _ = hasOrTakesUtf8();
-}
-}
+    /** Tells of a vector that will be added. If its texts are bytes, any strings before them are encoded, which costs less than the reverse. */
+    public void expect(Vector vector) {
+        if (vector instanceof Utf8Vector) {
+            var _ = hasOrTakesUtf8();
+        }
+    }
 
-private boolean hasOrTakesUtf8() {
-if (texts == null && form == null && codes == null) {
-texts = new Utf8Builder(capacity);
-}
-return texts != null;
-}
+    private boolean hasOrTakesUtf8() {
+        if (texts == null && form == null && codes == null) {
+            texts = new Utf8Builder(capacity);
+        }
+        return texts != null;
+    }
 
     boolean hasUtf8() {
         return texts != null;
@@ -133,7 +135,9 @@ return texts != null;
                 && other.dictionary().length == 1
                 && other.dictionary()[0] == null) {
             addNulls(until - from);
-        } else if (!(vector instanceof Utf8Vector other ? tryAddUtf8(other, rows, from, until) : tryAddDecimals(vector, rows, from, until))) {
+        } else if (!(vector instanceof Utf8Vector other
+                ? tryAddUtf8(other, rows, from, until)
+                : tryAddDecimals(vector, rows, from, until))) {
             addEach(vector, rows, from, until);
         }
     }
@@ -196,19 +200,19 @@ return texts != null;
     public void read(ByteReader in) {
         LongForm its = RowCodec.nextForm(in);
         if (its != null) {
-add(its, RowCodec.readLong(in));
-return;
-}
-int start = in.position();
-int text = RowCodec.startOfUtf8(in.array(), start);
-if (text < 0) {
-add(RowCodec.read(in));
-return;
-}
-RowCodec.skip(in);
-if (!tryAddUtf8(in.array(), Utf8Vector.span(text, in.position() - text))) {
-add(RowCodec.read(in.array(), start));
-}
+            add(its, RowCodec.readLong(in));
+            return;
+        }
+        int start = in.position();
+        int text = RowCodec.startOfUtf8(in.array(), start);
+        if (text < 0) {
+            add(RowCodec.read(in));
+            return;
+        }
+        RowCodec.skip(in);
+        if (!tryAddUtf8(in.array(), Utf8Vector.span(text, in.position() - text))) {
+            add(RowCodec.read(in.array(), start));
+        }
     }
 
     private boolean hasOrTakesForm(LongForm its) {

@@ -134,9 +134,9 @@ public final class Vectors {
             total += size;
         }
         var all = new VectorBuilder(total);
-for (int piece = 0; piece < pieces.length; piece++) {
-all.expect((long) sizes[piece] * pieces.length >= total ? pieces[piece] : null);
-}
+        for (int piece = 0; piece < pieces.length; piece++) {
+            all.expect((long) sizes[piece] * pieces.length >= total ? pieces[piece] : null);
+        }
         for (int piece = 0; piece < pieces.length; piece++) {
             all.add(pieces[piece], 0, sizes[piece]);
         }
@@ -203,11 +203,13 @@ all.expect((long) sizes[piece] * pieces.length >= total ? pieces[piece] : null);
     }
 
     /** Likewise, but only if the texts seem to be a few that repeat, such as statuses. */
-public static Vector decodedIfFew(Vector vector, int size) {
-return vector instanceof Utf8Vector texts && texts.distinctInSample(size) <= Utf8Vector.FEW_VALUES ? texts.decodeDistinct(size) : vector;
-}
+    public static Vector decodedIfFew(Vector vector, int size) {
+        return vector instanceof Utf8Vector texts && texts.distinctInSample(size) <= Utf8Vector.FEW_VALUES
+                ? texts.decodeDistinct(size)
+                : vector;
+    }
 
-/** The same values, in a vector that keeps few others alive. A selection has the dictionary or the bytes of all that it was taken from. */
+    /** The same values, in a vector that keeps few others alive. A selection has the dictionary or the bytes of all that it was taken from. */
     public static Vector trimmed(Vector vector, int size) {
         if (vector instanceof Utf8Vector texts && 2L * texts.bytes().length > 3 * texts.totalLength(size)) {
             return concatenate(new Vector[] {texts}, new int[] {size});
