@@ -60,10 +60,21 @@ final class BackfillBenchmark {
                 apply("first build", rig, storage, writes);
                 double seconds = 0;
                 for (Workload.Change change : workload.changes()) {
+                    leaveSmallRuns(rig, storage, writes);
                     plan = planner.plan(plan.next(), change.graph(), OPTIONS, plan.nextFreeNumber());
                     seconds += apply(change.name(), rig, storage, writes);
                 }
                 System.out.printf("%-40s%6.2f s%n", "all changes", seconds);
+            }
+        }
+    }
+
+    /** Under traffic a scan never meets just one run. */
+    private void leaveSmallRuns(EngineRig rig, RigStorage storage, DrawnWrites writes) {
+        for (int epoch = 0; epoch < 4; epoch++) {
+            rig.write(plan.next().dataflow(), writes.traffic(4000));
+            if (epoch == 1) {
+                storage.checkpoint();
             }
         }
     }

@@ -150,7 +150,7 @@ class ExpressionCostsTest {
     }
 
     private Estimate mostlyExpressions() {
-        return forecast(CALL, Budget.UNLIMITED, clock(_ -> 10 * COLD_NANOS)).estimate();
+        return forecast(CALL, Budget.UNLIMITED, clock(_ -> 20 * COLD_NANOS)).estimate();
     }
 
     private static MigrationReport finished(Estimate estimate, double seconds) {

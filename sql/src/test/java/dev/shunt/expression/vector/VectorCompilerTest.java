@@ -37,6 +37,23 @@ class VectorCompilerTest {
     }
 
     @Test
+    void aCheckForFailuresSharesACallThatHasNoKernel() {
+        var calls = new ArrayList<Vector>();
+        var counting = new VectorCompiler(call -> {
+            calls.add(call.get());
+            return calls.getLast();
+        });
+        Expression sum = SampleTable.parse("strpos(t, v) + 1");
+        Batch texts = Batch.of(ROWS, _ -> Vector.repeating("a"));
+
+        counting.compile(new Expression.Call(Function.FAILURE_OF, List.of(sum), Type.TEXT))
+                .evaluate(texts);
+        counting.compile(sum).evaluate(texts);
+
+        assertThat(calls).hasSize(1);
+    }
+
+    @Test
     void sharingChangesNoResultAndHidesNoFailure() {
         var expressions = new ArrayList<Expression>();
         for (String sql : new RandomExpressions().take(500, "any", 3)) {
