@@ -109,12 +109,17 @@ public final class Upload {
         return uploader.confirm(slices.stream().flatMap(List::stream).toList(), newer, request)
                 .thenApply(confirmed -> new LoadManifest(
                         number(),
-                        keys.build(newer.hashesWanted()),
+                        keys.build(needsHashes(newer)),
                         slices.stream()
                                 .map(each -> each.stream()
                                         .map(file -> confirmed.get(file.name().number()))
                                         .toList())
                                 .toList()));
+    }
+
+    /** They are the only part of a load that grows with its rows and still passes through the log. */
+    private boolean needsHashes(Routes latest) {
+        return latest.hashesWanted() || latest.locked().stream().anyMatch(keys.build(false)::overlaps);
     }
 
     /** Its slices are then as large as memory allows, to spare the files that are left. */

@@ -118,7 +118,8 @@ public interface ToCoordinator {
      *
      * @param usable the nodes that are up and are not leaving
      * @param holders by shard; the first is the one that will most likely compute it
-     * @param hashesWanted whether some transaction may be open that has read in order to write, or a large load has locked keys
+     * @param hashesWanted whether some transaction may be open that has read in order to write
+     * @param locked the bounds of a large load's keys. Another load needs its hashes to go between those
      */
     record Routes(
             long load,
@@ -126,7 +127,8 @@ public interface ToCoordinator {
             List<NodeId> usable,
             List<List<NodeId>> holders,
             long sliceRows,
-            boolean hashesWanted) {
+            boolean hashesWanted,
+            List<KeyBounds> locked) {
         public List<NodeId> of(ShardId shard) {
             return holders.get(shard.number());
         }

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.LoadLocks;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
@@ -129,10 +130,10 @@ public final class LoadKeeper {
                         .map(leader -> holders.computeIfAbsent(leader, _ -> holdersFor(leader, usable)))
                         .toList(),
                 Math.min(term.limits().epochRows(), Math.max(pace.epochRows() / 2, LEAST_FILE_ROWS * usable.size())),
-                term.ledger().locks().isPresent()
-                        || readToWriteAt
-                                .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
-                                .isPresent());
+                readToWriteAt
+                        .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
+                        .isPresent(),
+                term.ledger().locks().map(LoadLocks::bounds).orElse(List.of()));
     }
 
     /** The leader and the nodes after it, on other hosts where there are any, so that all get an equal share. */
