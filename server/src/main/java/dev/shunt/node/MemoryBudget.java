@@ -24,6 +24,9 @@ record MemoryBudget(long heapBytes) {
     /** Well above ordinary batches, behind which no view may be left. A load this large is acknowledged only once it shows. */
     private static final long LARGE_LOAD_ROWS = Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE * 3L / 2;
 
+    /** Other writes still show in time if the rows of loads turn out to take 100 microseconds each, where the last took one. */
+    private static final long LOADED_ROWS_PER_CORE = 50_000;
+
     static MemoryBudget ofThisProcess() {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
@@ -59,15 +62,18 @@ record MemoryBudget(long heapBytes) {
 
     Limits limits(ClusterShape shape) {
         long clusterHeapBytes = heapBytes * shape.staying().size();
+        int cores = Runtime.getRuntime().availableProcessors();
         return new Limits(
                 backlogBytes(),
                 Math.min(
                         Math.max(500_000, EPOCH_ROWS_PER_NODE * shape.staying().size()),
                         clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
-                Math.min(
-                        heapBytes / HEAP_PER_CHANGED_ENTRY,
-                        FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()),
-                LARGE_LOAD_ROWS);
+                Integer.MAX_VALUE,
+                Math.min(heapBytes / HEAP_PER_CHANGED_ENTRY, FAN_OUT_ENTRIES_PER_CORE * cores),
+                LARGE_LOAD_ROWS,
+                Math.max(
+                        LARGE_LOAD_ROWS,
+                        LOADED_ROWS_PER_CORE * cores * shape.staying().size()));
     }
 
     private long backlogBytes() {

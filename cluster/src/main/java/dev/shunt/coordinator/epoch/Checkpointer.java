@@ -68,10 +68,11 @@ final class Checkpointer {
     }
 
     /** Fills wait until after a replay, so theirs is work that a failover loses but that would not hold up the frontier. */
-    void worked(Duration took, boolean forFills, double pressure) {
+    void worked(Duration took, boolean forFills, boolean ofLoads, double pressure) {
         workedAt = term.loop().now();
         double seconds = took.toNanos() / 1e9;
-        unsavedWork += forFills ? seconds / 3 : Math.pow(seconds, CONSOLIDATION);
+        // A load's rows are all different, so they take as long in one epoch as in many.
+        unsavedWork += forFills ? seconds / 3 : Math.max(Math.pow(seconds, CONSOLIDATION), ofLoads ? seconds : 0);
         unsavedEpochs++;
         pressureAfterEpoch = pressure;
     }

@@ -203,9 +203,14 @@ final class EpochDriver {
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
-                || (term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
+                || ((term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0 || areLoadsDue())
                         && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
                 || term.ledger().unpublishedRows() >= pace.epochRows();
+    }
+
+    private boolean areLoadsDue() {
+        return Math.min(term.ledger().unpublishedFiledRows(), term.ledger().rowsAfter(point))
+                >= pace.loads().rowsWorthAnEpoch();
     }
 
     private void runWrites() {
@@ -388,6 +393,7 @@ final class EpochDriver {
         checkpoints.worked(
                 took,
                 forFills,
+                writes.includesLoad(),
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
         fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
         if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {

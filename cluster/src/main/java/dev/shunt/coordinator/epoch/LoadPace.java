@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.LoadFile;
@@ -7,6 +8,7 @@ import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -29,28 +31,42 @@ public final class LoadPace {
 
     private static final int MOST_REMEMBERED = 1_000;
 
-    private final long alwaysLargeRows;
-    private final SequencedMap<Long, Set<StoreId>> tablesOfLoads = new LinkedHashMap<>();
+    /** {@code wholeRows} is 0 for a large load. */
+    private record Expected(Set<StoreId> tables, long wholeRows) {}
+
+    private final Limits limits;
+    /** In the order of their commits. */
+    private final SequencedMap<Long, Expected> expected = new LinkedHashMap<>();
+
     private final Map<Set<StoreId>, Double> rowsPerSecond = new HashMap<>();
     private long partRows;
 
-    LoadPace(long alwaysLargeRows) {
-        this.alwaysLargeRows = alwaysLargeRows;
+    LoadPace(Limits limits) {
+        this.limits = limits;
         partRows = firstPartRows();
     }
 
-    /** How many rows such as this load's may be in the backlog at once. A load with as many is large. */
+    /** A load with so many rows such as this one's is large. */
     public long mostRowsWhole(LoadManifest load) {
-        // About what a transaction can hold without being a load at all.
-        long least = shareOfLimit(12);
-        return speedOf(load)
-                .map(speed -> Math.clamp((long) (speed * seconds(LONGEST_WHOLE)), least, alwaysLargeRows))
-                .orElse(least);
+        return Math.min(roomFor(tablesOf(load)), limits.largeLoadRows());
     }
 
     /** The same where it could not be applied in parts without waiting long, and so gets the benefit of the doubt. */
     public long mostRowsWholeBesideAnother(LoadManifest load) {
         return speedOf(load).isPresent() ? mostRowsWhole(load) : shareOfLimit(3);
+    }
+
+    /** Whether it may be taken whole while so many rows of the last such loads are unpublished. Each counts by its own cost. */
+    public boolean fitsBehind(long rowsAhead, LoadManifest load) {
+        double taken = 0;
+        long rest = rowsAhead;
+        for (Iterator<Expected> earlier = expected.reversed().values().iterator(); rest > 0 && earlier.hasNext(); ) {
+            Expected next = earlier.next();
+            long rows = Math.min(rest, next.wholeRows);
+            taken += (double) rows / roomFor(next.tables);
+            rest -= rows;
+        }
+        return taken + (double) (rest + load.rows()) / roomFor(tablesOf(load)) <= 1;
     }
 
     /** Empty unless loads of the same tables have been timed. */
@@ -59,11 +75,16 @@ public final class LoadPace {
     }
 
     /** The load is about to be committed. */
-    public void expect(LoadManifest load) {
-        tablesOfLoads.put(load.load(), Set.copyOf(load.keys().tables()));
-        if (tablesOfLoads.size() > MOST_REMEMBERED) {
-            tablesOfLoads.pollFirstEntry();
+    public void expect(LoadManifest load, boolean large) {
+        expected.putLast(load.load(), new Expected(tablesOf(load), large ? 0 : load.rows()));
+        if (expected.size() > MOST_REMEMBERED) {
+            expected.pollFirstEntry();
         }
+    }
+
+    /** If so many rows of loads waited for the usual time of an epoch, the next loads would soon find no room. */
+    long rowsWorthAnEpoch() {
+        return Math.ceilDiv(limits.loadedRows(), 4);
     }
 
     long partRows() {
@@ -92,7 +113,10 @@ public final class LoadPace {
             double usualLeast = Math.min((double) shareOfLimit(60), speed * seconds(LONGEST_PART));
             long wanted = (long) Math.max(speed * seconds(PART_TARGET), usualLeast);
             // However cheap its rows have been, the next may not be.
-            partRows = Math.clamp(brief ? Math.max(partRows, wanted) : wanted, shareOfLimit(3_000), shareOfLimit(6));
+            partRows = Math.clamp(
+                    brief ? Math.max(partRows, wanted) : wanted,
+                    shareOfLimit(3_000),
+                    Math.ceilDiv(limits.loadedRows(), 6));
         }
     }
 
@@ -100,9 +124,9 @@ public final class LoadPace {
         var rows = new HashMap<Set<StoreId>, Long>();
         for (Portion portion : writes.portions()) {
             for (LoadFile file : portion.files()) {
-                Set<StoreId> tables = tablesOfLoads.get(file.name().load());
-                if (tables != null) {
-                    rows.merge(tables, portion.rowsIn(file), Long::sum);
+                Expected load = expected.get(file.name().load());
+                if (load != null) {
+                    rows.merge(load.tables, portion.rowsIn(file), Long::sum);
                 }
             }
         }
@@ -110,16 +134,29 @@ public final class LoadPace {
     }
 
     private Optional<Double> speedOf(LoadManifest load) {
-        return Optional.ofNullable(rowsPerSecond.get(Set.copyOf(load.keys().tables())));
+        return Optional.ofNullable(rowsPerSecond.get(tablesOf(load)));
+    }
+
+    /** How many rows of these tables may be in the backlog at once. */
+    private long roomFor(Set<StoreId> tables) {
+        // The least is about what a transaction can hold without being a load at all.
+        return Math.clamp(
+                (long) (rowsPerSecond.getOrDefault(tables, 0.0) * seconds(LONGEST_WHOLE)),
+                shareOfLimit(12),
+                limits.loadedRows());
+    }
+
+    private static Set<StoreId> tablesOf(LoadManifest load) {
+        return Set.copyOf(load.keys().tables());
     }
 
     private long firstPartRows() {
         return shareOfLimit(150);
     }
 
-    /** All sizes follow the one limit, so that the simulation meets them with a few rows. */
+    /** All sizes follow the limits, so that the simulation meets them with a few rows. */
     private long shareOfLimit(int divisor) {
-        return Math.ceilDiv(alwaysLargeRows, divisor);
+        return Math.ceilDiv(limits.largeLoadRows(), divisor);
     }
 
     private static double seconds(Duration time) {

@@ -32,7 +32,7 @@ public final class Pace {
     public Pace(Limits limits, Duration now) {
         this.limits = limits;
         meter = new TrafficMeter(now);
-        loads = new LoadPace(limits.largeLoadRows());
+        loads = new LoadPace(limits);
         epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
     }
 

@@ -8,8 +8,20 @@ package dev.shunt.coordinator.term;
  * @param scanRowsPerGrant the most rows that a shard scans for a migration before it hears from the coordinator again
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  * @param largeLoadRows a load with so many rows lets other writes in between its slices, however cheap it is thought to be
+ * @param loadedRows the most rows of all smaller loads together that may be unpublished, however cheap they are thought to be
  */
-public record Limits(long backlogBytes, long epochRows, long scanRowsPerGrant, long fanOutEntries, long largeLoadRows) {
+public record Limits(
+        long backlogBytes,
+        long epochRows,
+        long scanRowsPerGrant,
+        long fanOutEntries,
+        long largeLoadRows,
+        long loadedRows) {
+    /** For the smallest cluster, whose loads together may have only as many rows as one. */
+    public Limits(long backlogBytes, long epochRows, long scanRowsPerGrant, long fanOutEntries, long largeLoadRows) {
+        this(backlogBytes, epochRows, scanRowsPerGrant, fanOutEntries, largeLoadRows, largeLoadRows);
+    }
+
     /** Scans are not held back. */
     public Limits(long backlogBytes, long epochRows, long fanOutEntries, long largeLoadRows) {
         this(backlogBytes, epochRows, Integer.MAX_VALUE, fanOutEntries, largeLoadRows);

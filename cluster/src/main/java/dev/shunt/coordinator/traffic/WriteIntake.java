@@ -262,6 +262,7 @@ public final class WriteIntake {
             filedRows += filedRows(next);
             size += next.part.size();
             batch.add(next);
+            next.part.load().ifPresent(taken -> pace.loads().expect(taken, alone));
             cleared.addAll(clearance.get());
             all.remove();
             if (alone) {
@@ -309,7 +310,7 @@ public final class WriteIntake {
     /** The backlog is measured in rows of the usual cost, and several loads of costlier ones could fill it for long. */
     private boolean hasRoomFor(LoadManifest load, long moreFiledRows) {
         long ahead = wholeLoadRows() + moreFiledRows;
-        return ahead == 0 || isLarge(load) || ahead + load.rows() <= mostRowsWhole(load);
+        return ahead == 0 || isLarge(load) || pace.loads().fitsBehind(ahead, load);
     }
 
     private boolean isLarge(LoadManifest load) {
@@ -356,7 +357,6 @@ public final class WriteIntake {
 
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
-        parts.forEach(part -> part.load().ifPresent(pace.loads()::expect));
         parts.forEach(generations.deferredWrites()::taken);
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();

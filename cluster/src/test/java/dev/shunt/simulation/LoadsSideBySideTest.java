@@ -1,0 +1,126 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Every node's clients send one load after another, at a ten-thousandth of the real limits for nodes of four cores. */
+class LoadsSideBySideTest {
+    private static final int LARGE_ROWS = 30;
+    private static final int LOAD_ROWS = 19;
+    private static final Duration CHEAP_ROW = ofMillis(5);
+    private static final Duration EMPTY_EPOCH = ofMillis(50);
+
+    @Test
+    void theRateGrowsWithTheCluster() {
+        assertThat(new Loaders(24).rowsPerSecond()).isGreaterThan(3 * new Loaders(6).rowsPerSecond());
+    }
+
+    @Test
+    void otherWritesShowInTimeThoughTheRowsSuddenlyCostFortyTimesAsMuch() {
+        var loaders = new Loaders(12);
+
+        loaders.charge(CHEAP_ROW.multipliedBy(40));
+
+        assertThat(IntStream.range(0, 8).mapToObj(_ -> loaders.writeUntilSeen()))
+                .allSatisfy(took -> assertThat(took).isLessThan(Rehearsal.FRESHNESS));
+    }
+
+    private static final class Loaders {
+        private final World world = new World(1);
+        private final SimulatedCluster cluster;
+        private final Client.Reading basis;
+        private int nextKey = 1_000;
+        private long committedRows;
+
+        Loaders(int nodes) {
+            cluster = new SimulatedCluster(
+                    world,
+                    Setup.steady()
+                            .withNodes(nodes)
+                            .withShards(nodes)
+                            .withSlowestTask(ofMillis(1))
+                            .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000))
+                            .with(new Limits(
+                                    100_000_000,
+                                    Math.max(50, 15 * nodes),
+                                    1_000,
+                                    Integer.MAX_VALUE,
+                                    LARGE_ROWS,
+                                    20L * nodes)));
+            await(cluster.operator.setUp(Definition.PLAIN.toggle(Feature.NOTES), cluster.rows));
+            cluster.traffic.stop();
+            world.runFor(ofSeconds(10));
+            basis = await(client(0).read(true, Duration.ZERO, _ -> false));
+            charge(CHEAP_ROW);
+            IntStream.range(0, 3 * nodes).forEach(each -> keepLoading(client(each % nodes)));
+            world.runFor(ofSeconds(3));
+        }
+
+        void charge(Duration row) {
+            cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                    ? EMPTY_EPOCH.plus(row.multipliedBy(
+                            epoch.writes().stream().mapToLong(Portion::rows).sum()))
+                    : Duration.ZERO);
+        }
+
+        long rowsPerSecond() {
+            long before = committedRows;
+            world.runFor(ofSeconds(4));
+            return (committedRows - before) / 4;
+        }
+
+        Duration writeUntilSeen() {
+            Duration sent = world.now();
+            var note = new Put("notes", 1, List.of(1), basis.publication().version());
+            CommitPoint point = ((Outcome.Committed) await(client(0).write(basis, List.of(note)))).point();
+            world.runUntil(
+                    "the write",
+                    ofMinutes(1),
+                    () -> cluster.log.witness().latest().point().covers(point));
+            return world.now().minus(sent);
+        }
+
+        private void keepLoading(Client client) {
+            List<Put> orders = IntStream.range(nextKey, nextKey + LOAD_ROWS)
+                    .mapToObj(id -> new Put(
+                            "orders",
+                            id,
+                            List.of(id % 8, 1 + id % 99, 1),
+                            basis.publication().version()))
+                    .toList();
+            nextKey += LOAD_ROWS;
+            var _ = client.load(basis, orders).thenAccept(outcome -> {
+                committedRows += outcome instanceof Outcome.Committed ? LOAD_ROWS : 0;
+                keepLoading(client);
+            });
+        }
+
+        private Client client(int node) {
+            return cluster.member(new NodeId(node)).client();
+        }
+
+        private <T> T await(CompletableFuture<T> future) {
+            return world.await("an answer", ofMinutes(10), future);
+        }
+    }
+}
