@@ -40,7 +40,7 @@ final class DateTimeText {
             form("(?<month>\\d{1,2})[-/.](?<day>\\d{1,2})[-/.](?<year>\\d{1,9})"),
             form("(?<month>[a-z]{3,9})[ -]+(?<day>\\d{1,2})[ ,-]+(?<year>\\d{1,9})"),
             form("(?<day>\\d{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>\\d{1,9})"));
-    private static final long NOT_PLAIN = Long.MIN_VALUE;
+    private static final long NOT_PLAIN = NumberText.NOT_PLAIN;
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int SECONDS_END = "2000-01-01 00:00:00".length();
     private static final int FRACTION_DIGITS = 6;
@@ -52,18 +52,29 @@ final class DateTimeText {
     private DateTimeText() {}
 
     static Date parseDate(String text) {
-        long days = text.length() == DATE_LENGTH ? plainDays(text) : NOT_PLAIN;
+        long days = plainDate(text);
         return Gregorian.date(days == NOT_PLAIN ? parse(text, "date").days() : days);
     }
 
     static Timestamp parseTimestamp(String text) {
-        long time = plainTime(text);
-        long days = time == NOT_PLAIN ? NOT_PLAIN : plainDays(text);
-        if (days != NOT_PLAIN) {
-            return new Timestamp(days * Gregorian.MICROS_PER_DAY + time);
+        long micros = plainTimestamp(text);
+        if (micros != NOT_PLAIN) {
+            return new Timestamp(micros);
         }
         Moment moment = parse(text, "timestamp");
         return Gregorian.timestamp(moment.days(), moment.micros());
+    }
+
+    /** The days of a date in ISO's form, or else {@link NumberText#NOT_PLAIN}. */
+    static long plainDate(CharSequence text) {
+        return text.length() == DATE_LENGTH ? plainDays(text) : NOT_PLAIN;
+    }
+
+    /** The same for the microseconds of a timestamp. */
+    static long plainTimestamp(CharSequence text) {
+        long time = plainTime(text);
+        long days = time == NOT_PLAIN ? NOT_PLAIN : plainDays(text);
+        return days == NOT_PLAIN ? NOT_PLAIN : days * Gregorian.MICROS_PER_DAY + time;
     }
 
     /** {@code usual} is the zone of a text that names none. */
@@ -191,7 +202,7 @@ final class DateTimeText {
         return out.append(value);
     }
 
-    private static long plainDays(String text) {
+    private static long plainDays(CharSequence text) {
         int year = digits(text, 0, 4);
         int month = digits(text, 5, 7);
         int day = digits(text, 8, 10);
@@ -200,7 +211,7 @@ final class DateTimeText {
         return plain ? Gregorian.days(year, month, day) : NOT_PLAIN;
     }
 
-    private static long plainTime(String text) {
+    private static long plainTime(CharSequence text) {
         int end = endOfTime(text);
         int decimals = end - SECONDS_END - 1;
         if (decimals < -1 || decimals > FRACTION_DIGITS || (decimals >= 0 && text.charAt(SECONDS_END) != '.')) {
@@ -220,14 +231,14 @@ final class DateTimeText {
     }
 
     /** Leaves out a zone of whole hours, which is what JDBC mostly appends. */
-    private static int endOfTime(String text) {
+    private static int endOfTime(CharSequence text) {
         int sign = text.length() - "+00".length();
         boolean zoned = sign >= SECONDS_END && (text.charAt(sign) == '+' || text.charAt(sign) == '-');
         return zoned && digits(text, sign + 1, text.length()) >= 0 ? sign : text.length();
     }
 
     /** Negative if there is anything but digits. */
-    private static int digits(String text, int start, int end) {
+    private static int digits(CharSequence text, int start, int end) {
         int value = 0;
         for (int i = start; i < end; i++) {
             int digit = text.charAt(i) - '0';

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** Reads and prints numbers. The plain forms that a bulk load sends never reach a regular expression. */
 final class NumberText {
-    private static final long NOT_PLAIN = Long.MIN_VALUE;
+    static final long NOT_PLAIN = Long.MIN_VALUE;
     private static final int DIGITS_OF_LONG = 19;
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
     private static final Pattern DECIMAL =
@@ -167,9 +167,9 @@ final class NumberText {
     }
 
     /** The digits of a short text that has nothing else but a minus, and a point at the given position. */
-    private static long plainDigits(String text, int point) {
+    static long plainDigits(CharSequence text, int point) {
         int length = text.length();
-        int start = text.startsWith("-") ? 1 : 0;
+        int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
         int count = length - start - (point < 0 ? 0 : 1);
         if (count < 1 || count > Numerics.COMPACT_DIGITS) {
             return NOT_PLAIN;

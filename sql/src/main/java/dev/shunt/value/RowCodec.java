@@ -234,7 +234,7 @@ public final class RowCodec {
         }
     }
 
-    private static void writeTextLength(ByteWriter out, int length) {
+    static void writeTextLength(ByteWriter out, int length) {
         if (length < SMALL_INTEGER - TEXT_OF_LENGTH) {
             out.writeByte(TEXT_OF_LENGTH + length);
         } else {

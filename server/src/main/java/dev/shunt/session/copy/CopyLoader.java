@@ -9,6 +9,7 @@ import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.write.RowEncoder;
+import dev.shunt.value.PlainValue;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -30,7 +31,8 @@ public final class CopyLoader {
     private static final int MAX_RESTORED_LINE_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 1 << 30);
 
-    private record Target(int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull) {}
+    private record Target(
+            int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull, PlainValue plain) {}
 
     private final Catalog.Writable table;
     private final CopyFormat format;
@@ -65,7 +67,8 @@ public final class CopyLoader {
                         all.indexOf(name),
                         columns.get(all.indexOf(name)),
                         format.forceNull().contains(name),
-                        format.forceNotNull().contains(name)))
+                        format.forceNotNull().contains(name),
+                        new PlainValue(columns.get(all.indexOf(name)).type())))
                 .toArray(Target[]::new);
     }
 
@@ -135,7 +138,8 @@ public final class CopyLoader {
     private void matchHeader(LineReader lines) {
         var found = new ArrayList<String>();
         for (fields.startOn(lines); fields.hasNext(); ) {
-            found.add(fields.next());
+            fields.advance();
+            found.add(fields.text());
         }
         List<String> expected =
                 Stream.of(targets).map(target -> target.column().name()).toList();
@@ -169,15 +173,21 @@ public final class CopyLoader {
             if (!fields.hasNext()) {
                 throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
             }
-            String text = forced(fields.next(), target);
-            row[target.index()] = restore
-                    ? StoredValues.parse(text, target.column().type(), zone)
-                    : ValueText.parse(text, target.column().type(), zone);
+            fields.advance();
+            row[target.index()] =
+                    !target.forceNull() && fields.tryReadInto(target.plain()) ? target.plain() : parseField(target);
         }
         current = null;
         if (fields.hasNext()) {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after last expected column");
         }
+    }
+
+    private Object parseField(Target target) {
+        String text = forced(fields.text(), target);
+        return restore
+                ? StoredValues.parse(text, target.column().type(), zone)
+                : ValueText.parse(text, target.column().type(), zone);
     }
 
     private String forced(String text, Target target) {

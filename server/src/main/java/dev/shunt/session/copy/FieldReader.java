@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.session.syntax.Text;
+import dev.shunt.value.PlainValue;
 import java.util.Arrays;
 
 /** Cuts one line of COPY data into the texts of its fields. */
@@ -13,6 +14,10 @@ final class FieldReader {
     private byte[] line;
     private int at;
     private int end;
+    private int fieldStart;
+    private int fieldEnd;
+    private boolean escaped;
+    private boolean isNull;
 
     FieldReader(CopyFormat format) {
         this.format = format;
@@ -29,31 +34,45 @@ final class FieldReader {
         return at <= end;
     }
 
-    /** Null for NULL. */
-    String next() {
-        return format.csv() ? nextOfCsv() : nextOfText();
+    void advance() {
+        fieldStart = at;
+        if (format.csv()) {
+            advanceInCsv();
+        } else {
+            advanceInText();
+        }
     }
 
-    private String nextOfText() {
-        int start = at;
+    /** Null for NULL. */
+    String text() {
+        if (isNull) {
+            return null;
+        }
+        return escaped ? Text.unescape(line, fieldStart, fieldEnd) : Text.decode(line, fieldStart, fieldEnd);
+    }
+
+    /** False if the field has to be read as {@link #text}. */
+    boolean tryReadInto(PlainValue value) {
+        return !isNull && !escaped && value.tryRead(line, fieldStart, fieldEnd);
+    }
+
+    private void advanceInText() {
+        int delimiter = format.delimiter();
         int stop = at;
-        boolean escaped = false;
-        for (; stop < end && line[stop] != format.delimiter(); stop++) {
+        escaped = false;
+        for (; stop < end && line[stop] != delimiter; stop++) {
             if (line[stop] == '\\' && stop + 1 < end) {
                 escaped = true;
                 stop++;
             }
         }
         at = stop + 1;
-        if (isNull(start, stop)) {
-            return null;
-        }
-        return escaped ? Text.unescape(line, start, stop) : Text.decode(line, start, stop);
+        fieldEnd = stop;
+        isNull = isNullText();
     }
 
     /** Takes the quotes out in place, which can only shorten the field. */
-    private String nextOfCsv() {
-        int start = at;
+    private void advanceInCsv() {
         int stop = at;
         boolean quoted = false;
         for (; at < end && (quoted || line[at] != format.delimiter()); at++) {
@@ -67,14 +86,16 @@ final class FieldReader {
         }
         boolean hadQuotes = stop < at;
         at++;
-        return !hadQuotes && isNull(start, stop) ? null : Text.decode(line, start, stop);
+        fieldEnd = stop;
+        isNull = !hadQuotes && isNullText();
     }
 
     private boolean isEscapable(int index) {
         return index < end && (line[index] == format.quote() || line[index] == format.escape());
     }
 
-    private boolean isNull(int start, int stop) {
-        return stop - start == nullText.length && Arrays.equals(line, start, stop, nullText, 0, nullText.length);
+    private boolean isNullText() {
+        return fieldEnd - fieldStart == nullText.length
+                && Arrays.equals(line, fieldStart, fieldEnd, nullText, 0, nullText.length);
     }
 }

@@ -8,12 +8,17 @@ import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Cuts COPY data into lines, in place in a buffer. A line break that is escaped or in quotes does not end a line. */
 final class LineReader {
     static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private static final int FIRST_CAPACITY = 64 << 10;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101010101010101L;
 
     private final InputStream input;
     private final CopyFormat format;
@@ -94,8 +99,8 @@ final class LineReader {
     }
 
     private int textLineLength() throws IOException {
-        int length = 0;
-        for (; available(length); length++) {
+        int length = skipOrdinary(0, '\\');
+        for (; available(length); length = skipOrdinary(length + 1, '\\')) {
             byte current = buffer[start + length];
             if (current == '\n' || current == '\r') {
                 break;
@@ -108,8 +113,8 @@ final class LineReader {
 
     private int csvLineLength() throws IOException {
         boolean quoted = false;
-        int length = 0;
-        for (; available(length); length++) {
+        int length = skipOrdinary(0, format.quote());
+        for (; available(length); length = quoted ? length + 1 : skipOrdinary(length + 1, format.quote())) {
             byte current = buffer[start + length];
             if (current == format.quote()) {
                 quoted = !quoted;
@@ -123,6 +128,25 @@ final class LineReader {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "unterminated CSV quoted field");
         }
         return length;
+    }
+
+    /** Goes on from an offset, eight bytes at a time, and stops at a line break or the special character if not before. */
+    private int skipOrdinary(int offset, int special) {
+        int at = start + offset;
+        for (; at <= filled - Long.BYTES; at += Long.BYTES) {
+            long word = (long) WORDS.get(buffer, at);
+            long found = matches(word, '\n') | matches(word, '\r') | matches(word, special);
+            if (found != 0) {
+                return at + Long.numberOfTrailingZeros(found) / Byte.SIZE - start;
+            }
+        }
+        return at - start;
+    }
+
+    /** Its lowest bit that is set lies in the word's first byte with this value. */
+    private static long matches(long word, int value) {
+        long differences = word ^ (ONES * (value & 0xFF));
+        return (differences - ONES) & ~differences & (ONES << 7);
     }
 
     /** Whether there is a byte this far into the current line. The line may move within the buffer. */

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.PlainValue;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Checks and encodes one table's rows, which it takes in the order of their columns. Not thread-safe. */
+/** Checks and encodes one table's rows, which it takes in the order of their columns. A {@link PlainValue} stands for its value. Not thread-safe. */
 public final class RowEncoder {
     private static final int DROPPED = -1;
     private static final int RANDOM_HIGH_BITS = 20;
@@ -71,13 +72,17 @@ public final class RowEncoder {
                                         table.definition().name()));
             }
         }
-        var slots = new Object[columnBySlot.length];
-        for (int slot = 0; slot < slots.length; slot++) {
-            slots[slot] = columnBySlot[slot] == DROPPED ? null : row[columnBySlot[slot]];
-        }
         byte[] key = key(row);
         scratch.reset();
-        RowCodec.writeRow(scratch, slots);
+        scratch.writeVarLong(columnBySlot.length);
+        for (int column : columnBySlot) {
+            Object value = column == DROPPED ? null : row[column];
+            if (value instanceof PlainValue plain) {
+                plain.write(scratch);
+            } else {
+                RowCodec.write(scratch, value);
+            }
+        }
         return new RowChange(table.store().id(), key, scratch.toByteArray());
     }
 
@@ -93,7 +98,11 @@ public final class RowEncoder {
     byte[] key(Object[] row) {
         scratch.reset();
         for (int column : keyColumns) {
-            KeyCodec.write(scratch, row[column]);
+            if (row[column] instanceof PlainValue plain) {
+                plain.writeKey(scratch);
+            } else {
+                KeyCodec.write(scratch, row[column]);
+            }
         }
         return scratch.toByteArray();
     }
