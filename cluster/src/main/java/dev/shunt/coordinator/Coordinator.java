@@ -181,7 +181,7 @@ final class Coordinator {
     }
 
     CompletableFuture<ToCoordinator.Frontier> frontier(ToCoordinator.FindFrontier request) {
-        if (request.flush()) {
+        if (request.forWriting()) {
             loads.expectReadingWrites();
         }
         return reads.find(request);

@@ -191,6 +191,11 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public Snapshot flush(CommitPoint atLeast) {
+        return pin(FindFrontier.flushOnly(atLeast));
+    }
+
+    @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
         return pin(FindFrontier.latest(atLeast, flush));
     }

@@ -56,14 +56,19 @@ public interface ToCoordinator {
     /**
      * @param flush whether the point must also cover everything in the log
      * @param interim whether it may be in the middle of a large load; otherwise the answer waits for that to end
+     * @param forWriting whether a write may depend on what is read there
      */
-    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim) {
+    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim, boolean forWriting) {
         public FindFrontier(CommitPoint atLeast, boolean flush) {
-            this(atLeast, flush, false);
+            this(atLeast, flush, false, false);
         }
 
         public static FindFrontier latest(CommitPoint atLeast, boolean flush) {
-            return new FindFrontier(atLeast, flush, true);
+            return new FindFrontier(atLeast, flush, true, flush);
+        }
+
+        public static FindFrontier flushOnly(CommitPoint atLeast) {
+            return new FindFrontier(atLeast, true, true, false);
         }
     }
 

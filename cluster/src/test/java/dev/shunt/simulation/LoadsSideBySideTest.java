@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.load.Upload;
 import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -32,12 +34,13 @@ class LoadsSideBySideTest {
 
     @Test
     void theRateGrowsWithTheCluster() {
-        assertThat(new Loaders(24).rowsPerSecond()).isGreaterThan(3 * new Loaders(6).rowsPerSecond());
+        assertThat(new Loaders(24).started().rowsPerSecond())
+                .isGreaterThan(3 * new Loaders(6).started().rowsPerSecond());
     }
 
     @Test
     void otherWritesShowInTimeThoughTheRowsSuddenlyCostFortyTimesAsMuch() {
-        var loaders = new Loaders(12);
+        var loaders = new Loaders(12).started();
 
         loaders.charge(CHEAP_ROW.multipliedBy(40));
 
@@ -45,14 +48,27 @@ class LoadsSideBySideTest {
                 .allSatisfy(took -> assertThat(took).isLessThan(Rehearsal.FRESHNESS));
     }
 
+    @Test
+    void theirKeysGoThroughTheLogOnlyOnceSomebodyHasReadInOrderToWrite() {
+        var loaders = new Loaders(3);
+        loaders.world.runFor(ofMinutes(11));
+
+        assertThat(loaders.sendsHashesAfter(FindFrontier.flushOnly(CommitPoint.START)))
+                .isFalse();
+        assertThat(loaders.sendsHashesAfter(FindFrontier.latest(CommitPoint.START, true)))
+                .isTrue();
+    }
+
     private static final class Loaders {
         private final World world = new World(1);
+        private final int nodes;
         private final SimulatedCluster cluster;
         private final Client.Reading basis;
         private int nextKey = 1_000;
         private long committedRows;
 
         Loaders(int nodes) {
+            this.nodes = nodes;
             cluster = new SimulatedCluster(
                     world,
                     Setup.steady()
@@ -71,9 +87,13 @@ class LoadsSideBySideTest {
             cluster.traffic.stop();
             world.runFor(ofSeconds(10));
             basis = await(client(0).read(true, Duration.ZERO, _ -> false));
+        }
+
+        Loaders started() {
             charge(CHEAP_ROW);
             IntStream.range(0, 3 * nodes).forEach(each -> keepLoading(client(each % nodes)));
             world.runFor(ofSeconds(3));
+            return this;
         }
 
         void charge(Duration row) {
@@ -98,6 +118,14 @@ class LoadsSideBySideTest {
                     ofMinutes(1),
                     () -> cluster.log.witness().latest().point().covers(point));
             return world.now().minus(sent);
+        }
+
+        boolean sendsHashesAfter(FindFrontier read) {
+            await(client(0).gateway().pin(read));
+            return await(client(0).gateway().withLoad(Integer.MAX_VALUE, Upload::finish))
+                    .keys()
+                    .hashes()
+                    .isPresent();
         }
 
         private void keepLoading(Client client) {

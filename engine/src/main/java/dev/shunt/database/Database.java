@@ -27,6 +27,9 @@ public interface Database {
      */
     Snapshot latestSnapshot(CommitPoint atLeast, boolean flush);
 
+    /** The same with {@code flush}, for a caller who will base no write on it. Loads then need not tell the log their keys. */
+    Snapshot flush(CommitPoint atLeast);
+
     /** Tells which of these keys have rows after every write acknowledged before this call, on any node. There must be some. */
     FoundKeys findKeys(List<TableKeys> keys);
 

@@ -101,6 +101,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public Snapshot flush(CommitPoint atLeast) {
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        return database.flush(atLeast);
+    }
+
+    @Override
     public Snapshot backupPart(String handle) {
         login.requireConfirmed(Role.ADMIN, "a backup", FAILOVER_PATIENCE);
         return database.backupPart(handle);

@@ -299,6 +299,11 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
+    public Snapshot flush(CommitPoint atLeast) {
+        return latestSnapshot(atLeast, true);
+    }
+
+    @Override
     public synchronized Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
         return largeLoad.map(this::pinWithin).orElseGet(() -> flush ? flushedSnapshot() : snapshot(atLeast));
     }

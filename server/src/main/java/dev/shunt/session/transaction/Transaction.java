@@ -236,7 +236,7 @@ public final class Transaction {
 
     /** Makes later statements see every write that has been acknowledged by now, unless a snapshot is already held. */
     public <T> T flush(Function<Snapshot, T> inspection) {
-        try (Snapshot flushed = pinFlushed()) {
+        try (Snapshot flushed = cancellation.interruptibly(() -> database.flush(lastCommit))) {
             lastCommit = Collections.max(List.of(lastCommit, flushed.point()));
             return inspection.apply(flushed);
         }
