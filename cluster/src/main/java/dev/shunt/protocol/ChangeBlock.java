@@ -2,6 +2,7 @@ package dev.shunt.protocol;
 
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.table.TableWrites;
 import dev.shunt.value.KeyHash;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -104,6 +105,10 @@ public record ChangeBlock(byte[] bytes, int rows) {
 
         public RowChange toChange() {
             return new RowChange(new StoreId(table()), key(), Arrays.copyOfRange(bytes, keyEnd + Integer.BYTES, end));
+        }
+
+        public void addTo(TableWrites writes) {
+            writes.add(bytes, deletes() ? keyStart() : keyEnd + Integer.BYTES, deletes());
         }
 
         private int keyStart() {

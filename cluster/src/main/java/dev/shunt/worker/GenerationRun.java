@@ -2,7 +2,6 @@ package dev.shunt.worker;
 
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
@@ -11,6 +10,7 @@ import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.LoadFile;
@@ -221,7 +221,7 @@ final class GenerationRun {
                         threads.loop());
     }
 
-    private record Input(Optional<Dataflow> dataflow, Map<ShardId, List<RowChange>> changes) {}
+    private record Input(Optional<Dataflow> dataflow, Map<ShardId, ShardWrites> changes) {}
 
     private record Gathered(ChangeBlock changes, boolean alsoForTwins) {}
 
@@ -245,21 +245,25 @@ final class GenerationRun {
         Optional<Dataflow> next = order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class));
         Map<StoreId, StoreId> twins =
                 order.loadKeptFromTwins().isEmpty() ? Map.of() : twinsOfTables(next.orElse(dataflow));
-        var changes = new HashMap<ShardId, List<RowChange>>();
-        led.forEach(shard -> changes.put(shard, new ArrayList<>()));
-        for (Gathered block : blocks) {
-            block.changes.forEach(change -> {
-                List<RowChange> own =
-                        changes.get(new ShardId(change.shard(start.leaders().size())));
-                if (own != null) {
-                    own.add(change);
-                    if (block.alsoForTwins && twins.containsKey(change.table())) {
-                        own.add(new RowChange(twins.get(change.table()), change.key(), change.row()));
-                    }
-                }
-            });
-        }
+        var changes = new HashMap<ShardId, ShardWrites>();
+        led.forEach(shard -> changes.put(shard, new ShardWrites()));
+        var byNumber = new ShardWrites[start.leaders().size()];
+        changes.forEach((shard, own) -> byNumber[shard.number()] = own);
+        blocks.forEach(block -> distribute(block.changes, block.alsoForTwins ? twins : Map.of(), byNumber));
         return new Input(next, changes);
+    }
+
+    private static void distribute(ChangeBlock block, Map<StoreId, StoreId> twins, ShardWrites[] shards) {
+        for (ChangeBlock.Cursor change = block.cursor(); change.next(); ) {
+            ShardWrites own = shards[change.shard(shards.length)];
+            if (own != null) {
+                change.addTo(own.to(change.table()));
+                StoreId twin = twins.isEmpty() ? null : twins.get(new StoreId(change.table()));
+                if (twin != null) {
+                    change.addTo(own.to(twin.number()));
+                }
+            }
+        }
     }
 
     private static Map<StoreId, StoreId> twinsOfTables(Dataflow dataflow) {

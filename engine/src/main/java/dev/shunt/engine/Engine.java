@@ -1,7 +1,6 @@
 package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuildOrder;
@@ -16,6 +15,7 @@ import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.ProgramCompiler;
 import dev.shunt.engine.shard.Shard;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -89,7 +89,7 @@ public final class Engine {
      * @param changes the last change of a key wins, and those of unknown tables are ignored
      */
     public CompletableFuture<EpochOutcome> run(
-            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, BuildOrder order, WorkLimit limit) {
+            long epoch, Dataflow dataflow, Map<ShardId, ShardWrites> changes, BuildOrder order, WorkLimit limit) {
         EpochGuard guard;
         CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
         synchronized (this) {

@@ -1,6 +1,5 @@
 package dev.shunt.engine;
 
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.Round;
 import dev.shunt.engine.exchange.Router;
@@ -9,6 +8,7 @@ import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.ShardEpoch;
 import dev.shunt.engine.shard.ShardReport;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.topology.ShardId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -40,12 +40,11 @@ final class EpochRun {
         this.exchange = exchange;
     }
 
-    CompletableFuture<List<ShardReport>> start(
-            Function<ShardId, ShardEpoch> begin, Map<ShardId, List<RowChange>> writes) {
+    CompletableFuture<List<ShardReport>> start(Function<ShardId, ShardEpoch> begin, Map<ShardId, ShardWrites> writes) {
         return step(1, _ -> true, id -> {
             ShardEpoch shard = begin.apply(id);
             shards.put(id, shard);
-            shard.runTables(writes.getOrDefault(id, List.of()));
+            shard.runTables(writes.getOrDefault(id, new ShardWrites()));
         });
     }
 

@@ -18,6 +18,7 @@ import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
@@ -39,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The real engine over two shards on the heap, run by the calling thread. Nothing else here knows how an engine is driven. */
@@ -114,8 +114,7 @@ final class Sandbox implements AutoCloseable {
     }
 
     private boolean run(Dataflow next, List<RowChange> changes, long fillRows) {
-        Map<ShardId, List<RowChange>> byShard =
-                changes.stream().collect(Collectors.groupingBy(change -> new ShardId(change.shard(SHARDS))));
+        Map<ShardId, ShardWrites> byShard = ShardWrites.byShard(changes, SHARDS);
         EpochOutcome outcome = await(engine.run(
                 ++epoch, next, byShard, new BuildOrder(engine.poll(0), ScanGrant.NONE, fillRows > 0, Set.of()), LIMIT));
         if (fillRows > 0) {

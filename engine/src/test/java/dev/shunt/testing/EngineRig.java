@@ -7,7 +7,6 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
@@ -19,6 +18,7 @@ import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
@@ -261,9 +261,7 @@ public final class EngineRig implements AutoCloseable {
     }
 
     private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, BuildOrder fills) {
-        Map<ShardId, List<RowChange>> byShard = changes.stream()
-                .collect(Collectors.groupingBy(
-                        change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
+        Map<ShardId, ShardWrites> byShard = ShardWrites.byShard(changes, states.size());
         epoch++;
         return engines.stream()
                 .map(engine -> engine.run(epoch, next, byShard, fills, workLimit))

@@ -3,7 +3,6 @@ package dev.shunt.engine.shard;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.ShardOutput;
@@ -17,6 +16,7 @@ import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.group.FedValues;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
@@ -25,7 +25,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -77,12 +76,8 @@ public final class ShardEpoch {
     }
 
     /** Level 0. */
-    public void runTables(List<RowChange> writes) {
-        Map<StoreId, List<RowChange>> byTable = new LinkedHashMap<>();
-        for (RowChange write : writes) {
-            byTable.computeIfAbsent(write.table(), _ -> new ArrayList<>()).add(write);
-        }
-        byTable.forEach((id, own) -> {
+    public void runTables(ShardWrites writes) {
+        writes.forEach((id, own) -> {
             if (program.node(id) instanceof StoreNode.Table table) {
                 WorkContext work = guard.unlimited();
                 rowsChanged += own.size();

@@ -7,7 +7,6 @@ import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.operator.BatchInput;
@@ -46,7 +45,7 @@ public final class TableOperator implements StoreOperator {
     }
 
     /** What {@link #apply} takes for some writes to this table. The last of a key wins. */
-    public Map<String, Trace> additions(List<RowChange> writes, WorkContext work) {
+    public Map<String, Trace> additions(TableWrites writes, WorkContext work) {
         WeightedBatch rows = WrittenRows.decode(writes, table);
         var shape = new BatchShape(order, rows.columns().length, table.partitionWidth(), new Combine.KeepLatest());
         return Map.of(PART, Trace.empty(shape).insert(rows, work));

@@ -1,7 +1,6 @@
 package dev.shunt.operator.table;
 
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
@@ -16,20 +15,22 @@ final class WrittenRows {
     private WrittenRows() {}
 
     /** A deletion has the weight -1, and only its key. */
-    static WeightedBatch decode(List<RowChange> writes, Store.Table table) {
+    static WeightedBatch decode(TableWrites writes, Store.Table table) {
         int slots = table.missingValues().size();
-        for (RowChange write : writes) {
-            slots = write.deletes() ? slots : Math.max(slots, new ByteReader(write.row()).readVarInt());
+        for (int row = 0; row < writes.size(); row++) {
+            slots = writes.deletes(row)
+                    ? slots
+                    : Math.max(slots, writes.read(row).readVarInt());
         }
         var values = new VectorBuilder[slots];
         Arrays.setAll(values, _ -> new VectorBuilder(writes.size()));
         var widths = new long[writes.size()];
         var weights = new long[writes.size()];
         for (int row = 0; row < weights.length; row++) {
-            RowChange write = writes.get(row);
-            weights[row] = write.deletes() ? -1 : 1;
+            boolean deletes = writes.deletes(row);
+            weights[row] = deletes ? -1 : 1;
             widths[row] =
-                    write.deletes() ? addKey(write.key(), table.keyColumns(), values) : addRow(write.row(), values);
+                    deletes ? addKey(writes.read(row), table.keyColumns(), values) : addRow(writes.read(row), values);
         }
         var columns = new Vector[TableRows.columnOf(slots)];
         columns[TableRows.WIDTH] = new Vector.Longs(LongForm.INTEGER, widths, null);
@@ -51,8 +52,7 @@ final class WrittenRows {
         return Arrays.stream(parts).map(VectorBuilder::build).toArray(Vector[]::new);
     }
 
-    private static int addRow(byte[] row, VectorBuilder[] values) {
-        var in = new ByteReader(row);
+    private static int addRow(ByteReader in, VectorBuilder[] values) {
         int width = in.readVarInt();
         for (int slot = 0; slot < width; slot++) {
             values[slot].read(in);
@@ -63,8 +63,7 @@ final class WrittenRows {
         return width;
     }
 
-    private static int addKey(byte[] key, List<Integer> keySlots, VectorBuilder[] values) {
-        var in = new ByteReader(key);
+    private static int addKey(ByteReader in, List<Integer> keySlots, VectorBuilder[] values) {
         var row = new Object[values.length];
         for (int slot : keySlots) {
             row[slot] = KeyCodec.read(in);

@@ -15,6 +15,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.operator.table.TableOperator;
+import dev.shunt.operator.table.TableWrites;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.trace.RunStore;
@@ -134,7 +135,11 @@ class SamplerTest {
 
     private void write(LongStream ids, LongFunction<RowChange> change) {
         var table = new TableOperator(TABLE);
-        state = table.attach(state, table.additions(ids.mapToObj(change).toList(), work), RunStore.HEAP, work)
+        state = table.attach(
+                        state,
+                        table.additions(TableWrites.of(ids.mapToObj(change).toList()), work),
+                        RunStore.HEAP,
+                        work)
                 .after();
     }
 

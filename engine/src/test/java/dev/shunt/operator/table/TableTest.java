@@ -164,7 +164,7 @@ class TableTest {
             count(expected, old, -1);
             count(expected, model.get(write.key()), 1);
         }
-        Map<String, Trace> additions = operator.additions(writes, work);
+        Map<String, Trace> additions = operator.additions(TableWrites.of(writes), work);
         boolean isRead = writes.size() % 3 != 2;
         StoreOperator.Update update = isRead
                 ? operator.apply(state.traces(SPACE), additions, ALL_SLOTS, RunStore.HEAP, work)
