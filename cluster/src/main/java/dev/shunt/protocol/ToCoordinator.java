@@ -56,14 +56,19 @@ public interface ToCoordinator {
     /**
      * @param flush whether the point must also cover everything in the log
      * @param interim whether it may be in the middle of a large load; otherwise the answer waits for that to end
+     * @param forWriting whether a write may depend on what is read there
      */
-    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim) {
+    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim, boolean forWriting) {
         public FindFrontier(CommitPoint atLeast, boolean flush) {
-            this(atLeast, flush, false);
+            this(atLeast, flush, false, false);
         }
 
         public static FindFrontier latest(CommitPoint atLeast, boolean flush) {
-            return new FindFrontier(atLeast, flush, true);
+            return new FindFrontier(atLeast, flush, true, flush);
+        }
+
+        public static FindFrontier flushOnly(CommitPoint atLeast) {
+            return new FindFrontier(atLeast, true, true, false);
         }
     }
 
@@ -118,7 +123,8 @@ public interface ToCoordinator {
      *
      * @param usable the nodes that are up and are not leaving
      * @param holders by shard; the first is the one that will most likely compute it
-     * @param hashesWanted whether some transaction may be open that has read in order to write, or a large load has locked keys
+     * @param hashesWanted whether some transaction may be open that has read in order to write
+     * @param locked the bounds of a large load's keys. Another load needs its hashes to go between those
      */
     record Routes(
             long load,
@@ -126,7 +132,8 @@ public interface ToCoordinator {
             List<NodeId> usable,
             List<List<NodeId>> holders,
             long sliceRows,
-            boolean hashesWanted) {
+            boolean hashesWanted,
+            List<KeyBounds> locked) {
         public List<NodeId> of(ShardId shard) {
             return holders.get(shard.number());
         }

@@ -269,7 +269,7 @@ public final class RowCodec {
         return last + 1;
     }
 
-    private static void writeTextLength(ByteWriter out, int length) {
+    static void writeTextLength(ByteWriter out, int length) {
         if (length < SMALL_INTEGER - TEXT_OF_LENGTH) {
             out.writeByte(TEXT_OF_LENGTH + length);
         } else {
