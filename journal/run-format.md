@@ -54,5 +54,5 @@ Two surprises, both now in `DiskFolderTest`:
 - Touching every cache line ahead was no faster than touching one a kilobyte.
 - **Small runs over a large one double a scan:** 15-18 ns a row alone, and 39-42 under six others, or 62 for a multiset. Every row is ranked and gathered. Splicing the few in would avoid that.
 - **Neighbouring keys cost 110 ns each,** and 230-290 over seven runs, which is far from a scan. The filters are the largest part.
-- Text is about a fifth of a backfill: strings are decoded, and miss the cache when they are encoded again. A vector of undecoded bytes would save most of that.
+- Text was about a fifth of a backfill: strings were decoded, and missed the cache when they were encoded again. See [cost-of-a-row.md](cost-of-a-row.md).
 - A run knows its rows, bytes, retractions and range, but not its heaviest keys. Nothing asked for them.
