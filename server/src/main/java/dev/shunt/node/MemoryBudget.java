@@ -63,6 +63,7 @@ record MemoryBudget(long heapBytes) {
     Limits limits(ClusterShape shape) {
         long clusterHeapBytes = heapBytes * shape.staying().size();
         int cores = Runtime.getRuntime().availableProcessors();
+        int coresOfAnEpoch = Math.min(cores * shape.staying().size(), shape.shardCount());
         return new Limits(
                 backlogBytes(),
                 Math.min(
@@ -71,9 +72,7 @@ record MemoryBudget(long heapBytes) {
                 Integer.MAX_VALUE,
                 Math.min(heapBytes / HEAP_PER_CHANGED_ENTRY, FAN_OUT_ENTRIES_PER_CORE * cores),
                 LARGE_LOAD_ROWS,
-                Math.max(
-                        LARGE_LOAD_ROWS,
-                        LOADED_ROWS_PER_CORE * cores * shape.staying().size()));
+                Math.max(LARGE_LOAD_ROWS, LOADED_ROWS_PER_CORE * coresOfAnEpoch));
     }
 
     private long backlogBytes() {
