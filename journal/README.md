@@ -21,6 +21,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Running the tests side by side](parallel-tests.md)
 - [A check of the tests that were replaced after `3e0d3305`](replaced-tests-checked.md)
 - [What spot checks and the other fixes after `3e0d3305` cost](cost-of-checks-before-the-swap.md)
+- [The tests that changed with the engine](tests-after-the-new-engine.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)
@@ -60,6 +61,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What a second workload found](a-second-workload.md)
 - [A third graph's edits, and testing each premise](edits-and-premises.md)
 - [What a plan shows, and who works it out](showing-a-plan.md)
+- [Joins that move no facts](lookups.md)
+- [An edit should cost what it touches](what-an-edit-reaches.md)
 
 ## Migrations
 - [A migration is a change of dataflow, and replay uses only the newest](declarative-dataflow.md)
@@ -78,22 +81,25 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A read's tail was waiting for a core, and then for the collector](tail-latency.md)
 - [Views that a rehearsal does not reach are compared on real keys](spot-checks.md)
 - [A folder without a base may undo only its author's migrations](undoing-a-colleagues-migration.md)
+- [Estimates on traces](estimates-on-traces.md)
 
 ## The engine and its state
 - [All views advance together, one epoch at a time](one-barrier-for-all-views.md)
 - [A backfill is a batch job on a snapshot, and live changes wait for it](bulk-backfills.md)
-- [Segments are column blocks in the shard's ordinary state](segments-as-shard-state.md)
 - [With bulk backfills, live writes are what a change waits for](a-busy-node.md)
 - [Filters, formulas and a view's last join are computed on read](computing-on-read.md)
-- [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
-- [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
-- [Base tables are column blocks, and fills read them in batches](column-blocks.md)
 - [What an epoch of writes costs](cost-of-live-writes.md)
-- [What a shard's leader keeps in memory](storage-memory.md)
-- [RocksDB as a store that only ingests](storage-rocksdb.md)
-- [Checkpoints and compaction took as much as the epochs](background-work.md)
 - [Evaluating expressions with closures](expression-evaluator.md)
 - [The interfaces of the next engine](engine-interfaces.md)
+- [Backfills and patches on traces](backfills-on-traces.md)
+- [The compiler took a third of a node's time](compiler-settings.md)
+- [Driving epochs on batches](epochs-on-batches.md)
+- [Groups, indexes and tables on traces](groups-and-tables-on-traces.md)
+- [Joins on batches](joins-on-batches.md)
+- [Kernels for the common functions](kernels-for-common-functions.md)
+- [Run files in place of RocksDB: checkpoints, merges and repair](run-files-and-replicas.md)
+- [How a run is stored, searched and read](run-format.md)
+- [Rankings and windows compute their results when they are read](windows-on-traces.md)
 
 ## Writes and sources
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
@@ -292,9 +298,17 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A `--first-start` that was left in a script](bug-first-start-left-in-a-script.md)
 - [A large `COPY` overwrote later writes](bug-copy-overwrote-later-writes.md)
 - [Debezium drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md)
+- [Leaders moved between a backfill's scan and its checkpoint](bug-leaders-move-between-stages.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)
 - [A fill's partial aggregates wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Four format numbers, and a test that notices a changed shape](formats.md)
+- [Segments are column blocks in the shard's ordinary state](segments-as-shard-state.md)
+- [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
+- [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
+- [Base tables are column blocks, and fills read them in batches](column-blocks.md)
+- [What a shard's leader keeps in memory](storage-memory.md)
+- [RocksDB as a store that only ingests](storage-rocksdb.md)
+- [Checkpoints and compaction took as much as the epochs](background-work.md)
