@@ -50,6 +50,11 @@ final class CoordinatorLink {
         return coordinator.isPresent();
     }
 
+    /** Calls are sent only while it is in touch. */
+    long callsSent() {
+        return calls.get();
+    }
+
     /** One try. Empty means that nothing was sent, because no coordinator is in touch. */
     <Q, R> Optional<CompletableFuture<R>> attempt(Endpoint<Q, R> endpoint, Q request) {
         Optional<NodeId> target = coordinator;

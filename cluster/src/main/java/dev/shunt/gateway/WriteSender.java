@@ -105,13 +105,13 @@ final class WriteSender {
         long deadline = System.nanoTime() + PATIENCE_UNTIL_VISIBLE.toNanos();
         while (true) {
             // A long wait uses up a try's patience, so the loss of the coordinator must be given a try of its own.
-            boolean wasInTouch = coordinator.isInTouch();
+            long sentBefore = coordinator.callsSent();
             try {
                 var _ = coordinator.ask(ToCoordinator.FRONTIER, new ToCoordinator.FindFrontier(point, false), failover);
                 return;
             } catch (SqlException e) {
                 if (e.state() != SqlState.CLUSTER_UNAVAILABLE
-                        || !(wasInTouch || coordinator.isInTouch())
+                        || !(coordinator.callsSent() > sentBefore || coordinator.isInTouch())
                         || System.nanoTime() - deadline >= 0) {
                     throw notYetVisible(e);
                 }

@@ -41,7 +41,7 @@ class WriteSenderTest implements Transport {
     private final List<ToCoordinator.Locks> lockedAgain = new ArrayList<>();
     private boolean loading;
     private boolean cancelled;
-    private boolean firstCoordinatorDies;
+    private int coordinatorsThatDie;
 
     @Test
     void oneOfFewRowsWaitsUntilItCanBeReadOnlyIfItIsAppliedInParts() {
@@ -56,11 +56,19 @@ class WriteSenderTest implements Transport {
     @Test
     void itGoesOnWaitingWithTheNextCoordinator() {
         loading = true;
-        firstCoordinatorDies = true;
+        coordinatorsThatDie = 1;
 
         commitALoad();
 
         assertThat(askedForFrontier).containsExactly(new NodeId(1), new NodeId(2));
+    }
+
+    @Test
+    void andWithTheOneAfterThat() {
+        loading = true;
+        coordinatorsThatDie = 2;
+        commitALoad();
+        assertThat(askedForFrontier).containsExactly(new NodeId(1), new NodeId(2), new NodeId(3));
     }
 
     /** Later writes would be seen without it. */
@@ -112,7 +120,7 @@ class WriteSenderTest implements Transport {
             if (cancelled) {
                 return CompletableFuture.failedFuture(CoordinatorLink.cancelled());
             }
-            return firstCoordinatorDies && to.number() == 1
+            return to.number() <= coordinatorsThatDie
                     ? CompletableFuture.failedFuture(new TransportException("it has died"))
                     : CompletableFuture.completedFuture(null);
         }
@@ -130,7 +138,7 @@ class WriteSenderTest implements Transport {
     @Override
     public NodeId self() {
         if (!link.isInTouch()) {
-            link.learn(new NodeId(2));
+            link.learn(new NodeId(askedForFrontier.size() + 1));
         }
         return new NodeId(0);
     }
