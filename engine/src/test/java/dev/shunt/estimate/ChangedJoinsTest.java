@@ -67,8 +67,9 @@ class ChangedJoinsTest {
         assertThat(plan.transition().stores())
                 .filteredOn(store ->
                         store instanceof Store.Ranking each && each.forkOf().isPresent())
-                .singleElement()
-                .satisfies(fork -> assertThat(
+                .as("both stages")
+                .hasSize(2)
+                .allSatisfy(fork -> assertThat(
                                 outcome.rowsWrittenByStore().get(fork.id().number()))
                         .isBetween(1L, ORDERS / 40L));
     }

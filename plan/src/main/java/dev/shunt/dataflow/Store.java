@@ -93,7 +93,7 @@ public sealed interface Store {
      * The rows exactly as fed, as a multiset that is found by its first {@code keyWidth} columns.
      *
      * @param mostListed present only for the referrers of a {@link Source.Lookup}, which nothing else reads. A shard that has
-     *     more rows than this for a key may <em>mark</em> the key, and keep none of them. The lookup then finds the
+     *     more rows than this, or than a batch, for a key may <em>mark</em> the key, and keep none of them. The lookup then finds the
      *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay
      */
     record Index(

@@ -149,7 +149,8 @@ class ReferrersOperatorTest {
                         .filter(fact -> facts.get(fact) == wanted)
                         .map(fact -> referrer(1, wanted, fact))
                         .toList();
-                marked[key] = all.size() > (marked[key] ? 0 : 4);
+                marked[key] =
+                        all.size() > (marked[key] ? 0 : Math.min(4, work.sizes().batchRows()));
                 assertThat(rowsOf(key)).containsExactlyInAnyOrderElementsOf(marked[key] ? List.of(mark(key)) : all);
             }
         }
