@@ -1018,3 +1018,42 @@ Seed 52963, eight scenarios at a time on 32 cores, at a load of up to 137. **36 
 **(bn) `pauses` broke P6, in 1 of 24 checks.** We take it for an error of the judge, as in (bc), but it stands as broken. A running sum's backfill first showed as finished at 193.0 s, and the coordinator
 froze at 193.1 s. The judge counted its 2 s through the failover. The last checkpoint had 457,834 of 471,833 rows read, and the work resumed from there. Of the 70,734 rows that it calls redone, 2,988 were
 redone after this failover, and the others before the backfill had finished.
+
+## 2027-01-08: the engine on traces, on seven cores
+**No answer was wrong, no write was lost and no node exited. Times were missed, and three `apply`s did not end in time.** Only 11 of the 37 ran: seven cores could not hold more beside the referee.
+To save processor time, scenarios ran with the JVM's quick compiler alone, but for the first seven minutes of the first four. So did the referee's nodes that were restarted after the fourth minute of its last three runs.
+
+| At ccd44c92, seed 64768 | Load | Lag, wait to write | Verdict |
+|---|---|---|---|
+| `crashes`, `damage` | 186 | 24.3, 24.2 | **P3, P10, and P5, P34** (bo) **broken** |
+| `steps`, `disks` | 186 | 23.9, 24.6 | **P3, P10 broken** |
+| `mixture` | 149 | 18.8, 14.4 | **P3, P10, P25 broken** |
+| `pauses`, `large_faults`, `full_disks`, `upgrade`, `self_check` | 149 | 6.1, 5.9 | Held |
+| `replaced` | 147 | 2.2, 1.4 | Held, but **missed its case** (bp) |
+
+`storm` was stopped after a minute, unjudged. Then 8efec4f4 was merged with the lookups, which gave af0a2911 but for 19 lines of the planner. There, with seed 110880 and one at a time,
+`damage`, `disks`, `full_disks` and `steps` held, at a load of up to 163 and a lag of up to 6.6 s. That does not clear the breaches above. `damage` strikes the run files: the nodes logged their checksums failing.
+
+| The referee with `--faults` | Seed | Nodes, rows, changes a second | Load | Verdict |
+|---|---|---|---|---|
+| `parcels`, at ccd44c92 | 200292 | 5, 200,000, 1,000 | 186 | **A write took 16.9 s to appear**; ingest stalled for 13.1 s and held 617. Our own timeout ended it before any contents were compared |
+| `parcels`, with lookups | 472233 | 3, 100,000, 300 | 105 to 163 | Right, in 514 comparisons of tables |
+| `nexmark`, likewise | 472237 | The same | 105 to 125 | Right, in 42 |
+| `larkspur`, likewise | 472239 | The same | 105 to 163 | Right, in 1,074, but **a write took 13.9 s to appear**. That was not traced |
+
+**(bo) Three `apply`s had not ended after 240 s.** 17 nodes shared the seven cores, and after a kill of all there was no coordinator for 70 to 90 s. The two of `crashes` ended later.
+That of `damage` was never admitted: failovers kept ending the count of its join's keys.
+
+**(bp) A committed `COPY` got `40003` at the second failover that it waited through**, so the last disk was not known to be replaced in mid-load. Nothing was lost.
+Probably `WriteSender.awaitVisible` gives up on a try that both began and ended without a coordinator. That code has not changed.
+
+### The judge was wrong about P6 in (bc), (bm) and (bn)
+A step is finished once a checkpoint has it. In (bc) and (bn) none had, and the fault came within 0.8 s of the backfill's end. Their records are gone, so that rests on the entries above. The record of (bm) shows the last second of a scan lost.
+- The 2 s now end when the status stops showing the backfill finished. Only its last range may then be read again, which had no bound before.
+- A checkpoint has the backfill if it has all its rows read and most of those written, or any that the next has read. A few rows of live writes used to count.
+- A lost range is taken from the last generation that read any row.
+
+`self_check` has three harmless records of these shapes, which the old judge blames and the new one does not, and four just past a bound. The seven earlier ones for P6 are still caught. The record of (bm) now holds,
+and both judges agree on 13 records of this run. Nobody else has reviewed the change.
+
+The judge still does not look at ranges that are lost before a backfill's end. In `steps`, a scan of 280,000 rows had read 252,000 at a kill, and read 473,000 after it. Probably its two backfills resumed with a pass each.
