@@ -64,11 +64,14 @@ class BufferedWritesTest implements Observer {
         start(Definition.PLAIN);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        for (int write = 0; write < 3; write++) {
-            writeDuringTheBackfill(store -> !journal().running().isEmpty() && isBuilt(store));
-            world.runUntil(
-                    "the end of the try", LONG_ENOUGH, () -> journal().running().isEmpty());
+        for (int write = 0; count(Step.Requeue.class) < 2; write++) {
+            assertThat(write).isLessThan(10);
+            writeDuringTheBackfill(this::isBuilt);
+            awaitTheEndOfTheTry();
         }
+        writeDuringTheBackfill(store -> !journal().running().isEmpty() && isBuilt(store));
+        world.runUntil(
+                "the end of the try", LONG_ENOUGH, () -> journal().running().isEmpty());
 
         assertThat(steps).filteredOn(Step.Requeue.class::isInstance).hasSize(2);
         assertIsDone(begun);

@@ -152,10 +152,14 @@ class ResumeTest {
         MigrationReport report = struck.migrate(target);
 
         long restOfSecondPass = onePass - beforeTheFault.get();
+        // Another view's join reads as many stored rows as its runs happen to have.
+        var own = calm.migration().plan().work().get("by_customer").fills();
+        long more = struck.cluster.audits.scans().rowsScanned(own)
+                - calm.cluster.audits.scans().rowsScanned(own);
         assertThat(report.work())
                 .filteredOn(work -> work.name().equals("by_customer"))
                 .singleElement()
-                .returns(struck.rowsScanned() - calm.rowsScanned() - restOfSecondPass, TableWork::rowsRedone);
+                .returns(more - restOfSecondPass, TableWork::rowsRedone);
     }
 
     /** The next coordinator has only the journal to go by. A checkpoint in the midst of a range counts rows that it does not keep. */
