@@ -6,14 +6,20 @@ import dev.shunt.value.vector.Vector;
 
 /** Weighs a batch's {@linkplain LongValues long values}. Each row counts, since rows that share a value are stored apart. */
 final class LongBytes {
+    /** The limits on an epoch's rows allow for so many. */
+    private static final int ORDINARY_COLUMNS = 64;
+
     private LongBytes() {}
 
+    /** The rest of a wider row counts as one long value. */
     static long of(WeightedBatch rows) {
         long bytes = 0;
+        int width = 0;
         for (Vector column : rows.columns()) {
             bytes += of(column, rows.size());
+            width += column == null ? 0 : 1;
         }
-        return bytes;
+        return bytes + (long) Long.BYTES * rows.size() * Math.max(0, width - ORDINARY_COLUMNS);
     }
 
     /** The column may be null. */

@@ -83,6 +83,16 @@ class NodeLimitTest {
     }
 
     @Test
+    void manyShortColumnsCountAsOneLongValueDoes() {
+        engine.within(SMALL);
+        apply(IntStream.range(0, 300)
+                .mapToObj(n -> "sum(n # %d) AS s%d".formatted(n, n))
+                .collect(Collectors.joining(", ", "SELECT id / 2, ", " FROM t GROUP BY 1")));
+
+        assertStopped(() -> write(8_000, id -> row(2L * id, id, "")));
+    }
+
+    @Test
     void theWordsOfOneTextCanBeJoined() {
         engine.within(SMALL);
         apply("SELECT count(*) FROM t, string_to_table(body, ' ') w JOIN notes ON note = w");
