@@ -113,6 +113,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Other writers go on beside a large load](writes-beside-a-large-load.md)
 - [Debezium's transactions are committed by their ends](debezium-by-its-ends.md)
 - [Sources keep a checked contract](sources-keep-a-contract.md)
+- [Small writes, and the way in](small-writes.md)
 
 ## Running a cluster
 - [Backups are text, and a restore fills the views afterwards](backup.md)
