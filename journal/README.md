@@ -100,6 +100,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Run files in place of RocksDB: checkpoints, merges and repair](run-files-and-replicas.md)
 - [How a run is stored, searched and read](run-format.md)
 - [Rankings and windows compute their results when they are read](windows-on-traces.md)
+- [A second pass over the cost of a row](cost-of-a-row.md)
 
 ## Writes and sources
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
@@ -114,6 +115,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Debezium's transactions are committed by their ends](debezium-by-its-ends.md)
 - [Sources keep a checked contract](sources-keep-a-contract.md)
 - [Small writes, and the way in](small-writes.md)
+- [A large load as a backfill: a design, not built](large-loads-as-backfills.md)
+- [Loads in proportion to the cluster](loads-side-by-side.md)
 
 ## Running a cluster
 - [Backups are text, and a restore fills the views afterwards](backup.md)
