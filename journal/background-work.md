@@ -26,7 +26,7 @@ Three things were changed together, so their shares are not known:
 | Change 04 / 05 | 13.9 / 6.5 s | 10.4 / 3.1 s |
 
 Compaction comes in bursts, and the second profile, of 10 s, had almost none; other nodes showed 0-12% of their time at low
-priority. Those machines were slow and noisy. [benchmarks.md](../docs/benchmarks.md) has alternating runs on a quiet one.
+priority. Those machines were slow and noisy. [earlier-benchmarks.md](earlier-benchmarks.md) has alternating runs on a quiet one.
 
 **A test had to change.** `EveryStepTest` strikes a scan only once a checkpoint holds a part of it. With fewer checkpoints,
 and once column blocks had moved the simulated memory pressure, one roll-up of six pieces ended before any, so its fault was never injected and the test failed. Counting a fill's time

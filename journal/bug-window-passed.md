@@ -53,7 +53,7 @@ One run each, with three nodes on four cores of a busy machine. Three changes of
 `40f579d`, and its first build was put at 3.5 s, against 3.4 s there and 7.8 s before this fix. On `parcels` at 1.5M rows, 5 of 7 long migrations were within a factor of 2 and none passed a bound
 (6 of 6 before this fix; 5 of 7 at `40f579d`, with 2M rows). In that run the warming up had no limit, and changes 05, 06 and 11 waited 4 to 12 s longer outside their migration, which is why it has one now.
 On `larkspur` at 300,000 rows, with more writes than the cores could take, all 14 changes were admitted and none passed a bound, but four of six long ones took two to three times their estimate.
-At 20M rows on 32 cores, [15 of 19 on `parcels`](../docs/benchmarks.md#what-the-fixes-cost) were then within a factor of 2, against 14 of 20 at `40f579d`, and none passed a bound.
+At 20M rows on 32 cores, [15 of 19 on `parcels`](earlier-benchmarks.md#what-the-fixes-cost) were then within a factor of 2, against 14 of 20 at `40f579d`, and none passed a bound.
 
 **A bug in that fix.** A slow cluster whose changes were all mostly expressions learnt nothing, and so would pass its bound every time. Such a migration, like a paced one,
 now widens the doubt to 1.4 times what it took beyond its waits and a failover, over its estimated work. That is at most 30, and fades by a fifth with each later migration. The speed, and so the pace, stay as they are.

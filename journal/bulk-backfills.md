@@ -12,7 +12,7 @@ that. Each epoch applies what arrived in it and a budget more, so the buffer shr
 ## The trade-off with the cursor
 The cursor is the loser, and its last commit is `165e749`. [An earlier trial](snapshot-or-cursor.md) found a snapshot no faster.
 That was true, and beside the point: both sides of it went row by row. The gain is from batches, which only a snapshot allows,
-as a cursor must see the state that each epoch has just changed. [benchmarks.md](../docs/benchmarks.md) has the alternating runs.
+as a cursor must see the state that each epoch has just changed. [earlier-benchmarks.md](earlier-benchmarks.md) has the alternating runs.
 
 | Five machines of 6 cores, 60,000 changes/s, single runs | Cursor | Bulk |
 |---|--:|--:|

@@ -43,4 +43,4 @@ since a failing row that was written before `apply` has to roll it back.
 One thing got worse. A fill that is held to a small share drained its spool at the pace of its scan, and `CatchUpTest`
 took 39 s where 18 were estimated. A drained row now counts for a quarter of a scanned one.
 
-The times before and after, on a quiet machine, are in [benchmarks.md](../docs/benchmarks.md).
+The times before and after, on a quiet machine, are in [earlier-benchmarks.md](earlier-benchmarks.md).

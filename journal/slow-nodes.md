@@ -38,7 +38,7 @@ Sending only the missing RocksDB files cannot work, as each replica compacts by 
 ## Measured
 Five machines of 6 cores, Larkspur with 100M rows at 60,000 changes/s, single runs. The fault begins a few seconds before the first change, except
 in the first case, where it came during the seventh. Three builds were used, as other work went on; the last has the bulk build, and was not run
-without a fault. The aim was a lag under 10 s, and at most twice the usual time plus 10 s. The [raw results](../docs/results/slow-nodes) are kept.
+without a fault. The aim was a lag under 10 s, and at most twice the usual time plus 10 s. The [raw results](results/slow-nodes) are kept.
 
 | Build | Slow | All 14 changes, s | Worst lag, s | Worst acknowledgement, s |
 |---|---|--:|--:|--:|

@@ -1,0 +1,212 @@
+# Benchmarks of the earlier engine
+
+The runs of the engine that kept its state in RocksDB, newest first. [benchmarks.md](../docs/benchmarks.md) has the method and the present figures.
+
+## What the fixes cost
+
+`40f579d`, before [the fixes](../CHANGELOG.md#fixed-in-3e0d3305), against `14e6f9b`, which has all but the last few. They alternated on one machine of
+32 cores and 125 GB, three runs each, with new rows. [Each run's figures](results/20M-40f579d-and-14e6f9b.txt) are kept.
+
+```
+./shunt bench --nodes 5 --rows 20000000 --rate 60000 --settle 20 --hold 10      # and with --workload examples/parcels
+```
+
+**Shunt is slower with them.** The median acknowledgement takes 73% longer on `larkspur` and 46% longer on `parcels`, and during the changes 92% and 130% longer.
+The first build takes 25% and 28% longer. Larkspur's 14 changes take 15% longer, which is within the old runs' range. Parcels' 12 take 16% longer, and 7% less ingest is held meanwhile.
+Both workloads together take 16% more CPU. No change was refused, no read failed and no invariant broke; contents were not compared.
+
+| Median (range); bold if every run was worse than every old one | `larkspur`, `40f579d` | `14e6f9b` | `parcels`, `40f579d` | `14e6f9b` |
+|---|--:|--:|--:|--:|
+| Load, s | 9.1 (8.9-13.2) | 10.9 (10.4-11.5) | 7.9 (7.7-8.4) | **9.3 (9.2-9.3)** |
+| First build, s | 8.6 (7.8-10.7) | 10.7 (10.6-11.9) | 14.6 (14.6-17.0) | **18.8 (18.2-19.6)** |
+| All changes, s | 19.4 (18.1-26.5) | 22.2 (22.0-22.9) | 92.3 (82.8-102.1) | **107.4 (105.6-108.2)** |
+| The worst change, s | 2.9 (2.6-6.7) | 3.5 (3.5-3.5) | 26.5 (22.8-26.6) | **30.5 (28.3-31.8)** |
+| Changes/s held, steady | 59,999 (59,961-60,074) | 59,999 (59,998-60,074) | 59,924 (59,511-59,961) | 60,074 (59,959-60,261) |
+| Changes/s held during the changes | 60,005 (59,991-60,012) | 60,006 (59,894-60,010) | 44,786 (43,669-50,879) | **41,808 (40,317-42,365)** |
+| Acknowledgement, steady, p50, ms | 12.5 (11.8-13.0) | **21.6 (21.1-22.8)** | 15.6 (13.9-16.2) | **22.8 (22.6-26.1)** |
+| Acknowledgement, steady, p99, ms | 57 (52-60) | **88 (80-96)** | 170 (100-218) | 147 (130-154) |
+| Acknowledgement during the changes, p50, ms | 13.0 (12.7-15.9) | **24.9 (24.5-25.9)** | 26.4 (25.0-29.7) | **60.8 (58.4-65.1)** |
+| Acknowledgement during the changes, p99, ms | 112 (98-175) | 123 (120-134) | 1,217 (1,173-1,317) | 1,098 (1,019-1,130) |
+| Worst lag, s | 1.7 (1.5-2.1) | 1.7 (1.7-2.0) | 5.2 (4.9-5.9) | 4.2 (3.9-4.2) |
+| The fullest node after the first build, MB | 315 (315-321) | **327 (325-350)** | 1,010 (1,010-1,017) | **1,074 (1,054-1,174)** |
+
+The host was busiest in the first run of `40f579d`, which widens its ranges: over both workloads the processors waited 90 s for it, against at most 12 s in the other runs.
+[With fewer of the fixes](results/20M-40f579d-and-the-fixes.txt), Larkspur's changes took 21.5 s against 22.5, and those of `parcels` 107 s against 85.
+
+**Fewer estimates were close.** Of the migrations of `parcels` that took over 3 s, 13 of 20 were within a factor of 2, against 16 of 20; with fewer of the fixes it was 15 of 19 against 14 of 20. At `14e6f9b` none passed a bound.
+[An earlier comparison](results/parcels-20M-40f579d-and-df27ff8.txt) had 6 of 18, and one bound passed in time, as [cold code was timed](bug-window-passed.md#cold-code).
+
+**Failovers cost more ingest.** On `parcels` at the full rate, with nodes killed throughout, [one run](promise-audit.md) at `1c15820` held 15,800 changes a second, and one at `40f579d` held 26,000.
+The worst lag was 9.0 s instead of 10.5. The later run shared its machine with builds, so it overstates the cost by an unknown amount.
+
+The sections below are from before the fixes.
+
+## Parcels
+
+[results/](results) has the raw output. Invariants were checked in every run, and none broke; contents were not compared.
+Five nodes and three replicas on 32 cores, at `8ed984c`, three runs with new rows:
+
+```
+./shunt bench --workload examples/parcels --nodes 5 --rows 20000000 --rate 60000 --settle 20 --hold 10
+```
+
+| 20M rows, 60,000 changes/s asked | `165e749`, on five machines | Reach | Measured | |
+|---|---|---|---|---|
+| The 12 changes | over 20 times DuckDB | 85 s | 97, 101, 90 s | **missed** |
+| The worst, change 11 | over 600 s | 30 s | 26, 25, 25 s | reached |
+| Change 04 | 168-229 s | | 11, 13, 10 s | |
+| Change 08 | 393 s | | 15, 13, 14 s | |
+| First build | 81-89 s | 20 s | 17, 16, 16 s | reached |
+| Changes/s held during the changes | | 60,000 | 42,500, 33,500, 47,500 | **missed** |
+| Lag during changes, p99 | up to 19 s at 2,000/s | 2 s | 5.0, 5.6, 4.5 s; 8.5 s at worst | **missed** |
+| Acknowledgement, p99 | 155 ms at 2,000/s | 100 ms | 1.4, 1.7, 1.3 s | **missed** |
+| Read by key, p99 | 117 ms at 2,000/s | 50 ms | 125, 91, 85 ms | **missed** |
+| Disk on the fullest node after the build | 3.0 GB | 1 GB | 1,010-1,013 MB | about reached |
+
+**Writers were held back during the changes**, so the times to live are kinder than they would be at the full rate. Steady traffic alone
+keeps 16-18 of the 32 cores busy. [a-busy-node.md](a-busy-node.md) has the profile and what was tried. Of the 19 migrations
+that took over 3 s, 14 were within a factor of 2 of their estimate, and **one passed its bound in time**.
+
+Alternating on that machine, at a size that both commits finish (`--rows 2000000 --rate 6000 --settle 10 --hold 5`). The first pair had a
+busier host. At this size most of a change's time is starting the command and planning.
+
+| | `165e749` | `8ed984c` |
+|---|--:|--:|
+| The 12 changes, s | 36.1, 22.6, 21.9 | 17.1, 16.6, 16.6 |
+| Change 11 | 17.3, 6.7, 6.8 | 3.0, 2.8, 3.0 |
+| Change 06, a patch | 2.4, 1.6, 1.5 | 2.2, 2.3, 2.3 |
+| Change 01, metadata | 0.70, 0.57, 0.58 | 0.81, 0.76, 0.79 |
+| Lag during changes, p99, s | 3.0, 1.5, 1.7 | 0.8, 0.5, 0.6 |
+| Peak disk of all nodes, GB | 4.1, 4.0, 3.9 | 1.4, 1.3, 1.3 |
+
+On five machines of 6 cores, with TLS and `--memory 8g`, single runs. DuckDB had 8 threads on a sixth.
+
+| | 20M rows, `9f627ec` | 20M rows, `33da11d` | DuckDB in those two | 100M rows, `0125b43` |
+|---|--:|--:|--:|--:|
+| First build, s | 24 | 21 | 9, 10 | 60 |
+| The 12 changes, s | 130 | 111 | 39, 43 | 393 |
+| The worst, s | 36 | 29 | 6 | 93 |
+| Changes/s held during the changes | 31,400 | 37,600 | | **12,100** |
+| Worst lag, s | 4.8 | 4.3 | | 6.5 |
+
+In the second run, change 11 took 532 MB against a bound of 149. The first run bounded it at 15,800, and we have not found why they differ.
+Asked for 90,000 changes/s for five minutes with no migration, those machines
+**held 50,400**; the target is 150,000.
+
+## Larkspur, since backfills run in bulk
+
+At 100M rows and 60,000 changes/s, the first build is faster, but **the 14 changes together take a third longer**.
+Each spends longer before it starts, as plans are now rehearsed and joins searched, and each
+level of a small change needs epochs of its own. Acknowledgements are slower too, probably as a `DELETE` now looks up its keys.
+
+On 32 cores, alternating (`--nodes 5 --rows 100000000 --rate 60000 --settle 15 --hold 5`). Only these figures were kept.
+
+| Seconds | `165e749` | `233eb73` |
+|---|--:|--:|
+| First build | 22.5, 18.0, 18.7 | 13.4, 14.8, 13.6 |
+| **14 changes** | **19.6, 19.0, 18.9** | **25.8, 25.3, 26.2** |
+| Change 01 (metadata) | 0.84, 0.74, 0.84 | 1.19, 1.02, 1.31 |
+| Change 04 | 4.4, 4.5, 4.6 | 5.0, 4.4, 4.0 |
+| Change 05 | 3.1, 2.0, 2.1 | 3.8, 3.6, 4.4 |
+
+On five machines of 6 cores, alternating (`--settle 20 --hold 10`):
+
+| Seconds | `165e749` | `33da11d` |
+|---|--:|--:|
+| First build | 27.7, 26.2 | 18.9, 19.0 |
+| **14 changes** | **25.2, 26.1** | **35.3, 34.8** |
+| Change 01 (metadata) | 1.1, 0.9 | 1.5, 1.4 |
+| Change 04 | 7.4, 8.4 | 5.5, 6.5 |
+| Change 05 | 2.4, 3.1 | 7.0, 5.1 |
+| Steady acknowledgement, p50, ms | 14, 12 | 25, 27 |
+
+## Larkspur on one machine
+
+This and all that follows was measured at `165e749` or before, when new state was filled inside the epochs.
+
+Five nodes and three replicas on 32 cores, at 60,000 changes/s, with new rows for each run.
+
+![Time to live for each change at 100M rows, beside DuckDB recomputing with no ingest](results/time-to-live.svg)
+
+| | Reach | Aim | Measured | |
+|---|---|---|---|---|
+| 14 changes, 20M rows | 30 s | 6.7 s | 10.9-13.8 s by the referee; 13.6-14.6 s by `shunt bench` | reached |
+| 14 changes, 100M rows | 46 s | 11.5 s | 13.2, 23.7 and 40.7 s | reached |
+| A metadata change | 1 s | 0.5 s | 0.4-0.9 s at 20M; at 100M 0.4-0.6, 0.5-1.0 and 0.8-1.3 s | **missed in the two slower runs at 100M** |
+| Lag during changes, p99 | 2 s | 1 s | 1.4 s at 20M; 1.9, 2.0 and 2.6 s at 100M; never over 2.9 s | **missed in the slowest** |
+| Lag with a fault mid-migration | 10 s | 5 s | 5.3 s at worst, over the referee's [14 faults](fault-runs.md) at 20M rows | reached |
+| Acknowledgement, p99 | 100 ms | 50 ms | steady 40-94 ms; during changes 76-123 ms at 20M, 200-339 ms at 100M | **missed during changes** |
+| Read by key, p99 | 20 ms | 10 ms | steady 17-21 ms at 20M, 8-35 ms at 100M; during changes 31-98 ms | **missed** |
+| Rate held for ten minutes | 90,000/s | 180,000/s | 180,000/s at 20M rows, with a lag of 1.2 s at worst | reached, and the aim |
+| `COPY` | 0.5M rows/s | 2M rows/s | 1.8-3.3M rows/s | reached |
+| A node's memory, 100M rows | 8 GiB | 4 GiB | 3,485-4,016 MB | reached, and the aim |
+| 60,000/s on 40 nodes on the one machine | lag of 10 s | | held at 5M rows, with a lag of 1.8 s at worst; 14 changes in 25.9 s | reached |
+
+The chart is the middle one of the three runs at 100M rows. The reach at 20M is a quarter of PostgreSQL's 121 s, from an
+[earlier run on 8 cores](spikes/peers/RESULTS.md). The aims are DuckDB's times, which Shunt has not met.
+[tail-latency.md](tail-latency.md) has the runs of `shunt bench` at 20M, and the profile of the missed latencies with
+what was tried: a request waits for a core while an epoch has them all, and then for the collector. That profile was taken at
+4M rows; the longer tails at 100M have none of their own. A metadata change is mostly [the command's start-up](command-start-up.md).
+The long run was `--rate 180000 --hold 600 --changes 0`, and that of 40 nodes `--nodes 40 --rows 5000000`, both at `f6feef2`.
+
+### 20M rows, against the baseline
+The referee with `--nodes 5 --rows 20000000 --rate 60000 --checks 0 --no-verify`, alternating, on an idle AMD machine whose host
+was busier during the first pair. It checks invariants, and found nothing wrong; it did not compare contents here. It runs `plan`
+first, and `apply` reuses that, so these times leave out planning.
+
+| | Baseline, `19883f7` | `f6feef2` |
+|---|--:|--:|
+| **14 changes, s** | **74.9, 62.8, 45.9** | **13.8, 10.9, 11.2** |
+| Change 01 (metadata) | 2.4, 1.7, 1.9 | 0.52, 0.45, 0.44 |
+| Change 04 (the worst) | 21.7, 14.7, 10.1 | 2.6, 1.5, 1.5 |
+| Change 05 | 12.6, 11.3, 8.2 | 1.4, 1.1, 1.3 |
+| Change 11 | 8.7, 8.7, 6.4 | 1.1, 1.0, 0.9 |
+| Load, s | 30.3, 24.7, 21.2 | 11.1, 9.7, 9.4 |
+| First build, s | 24.1, 27.2, 21.3 | 11.8, 9.0, 9.5 |
+| Lag p99, s | 2.5, 2.8, 2.3 | 1.3, 1.4, 1.4 |
+| Acknowledgement p99, ms | 154, 125, 123 | 123, 87, 77 |
+| CPU of the whole run, s | 3,919, 3,474, 2,715 | 1,732, 1,270, 1,251 |
+
+On the way, `shunt bench --nodes 5 --rows 20000000 --rate 60000 --settle 20 --hold 15`, which does include planning, gave 48.1,
+41.4 and 38.2 s at `fd346b9`, alternating with 16.7, 17.0 and 17.3 s at `92d1854`. Between those came column blocks, swaps that
+need no epoch, and fills that take turns with writes.
+
+### 100M rows
+That command with `--rows 100000000`, and `--duckdb JAR`. Invariants were checked, and contents were not compared.
+
+| Seconds | `fe1132b`, Intel | `f6feef2`, AMD | The same, on a busy host | `f6feef2`, AMD, at 20M |
+|---|--:|--:|--:|--:|
+| **14 changes** | **13.2** | **23.7** | **40.7** | **13.7** |
+| DuckDB, all 14 | 12.0 | 11.5 | | 6.7 |
+| 04 | 4.1 | 6.6 | 10.0 | 1.7 |
+| 05 | 1.3 | 2.2 | 6.5 | 1.3 |
+| 06, 10, 12 and 14, which read no base table | 2.5 | 4.8 | 8.5 | 4.6 |
+| Cores busy in steady traffic | 8.3 | 15.7 | 15.7 | 11.7 |
+| Peak disk, all nodes | 11 GB | 11 GB | 11 GB | 4.6 GB |
+
+The two commits differ in nothing that is timed here but the estimate. In the slowest run the machine's processors waited 437 s
+for their host, against 75 s and 1 s in the other two on it; that is the likely cause, and not a proven one.
+
+## Estimates against outcomes
+`shunt bench --nodes 3 --rows R --rate W --settle 15 --hold 5`, with and without `--full-refresh`, on machines of 8 cores:
+three rounds, at `6c4518f` and `fe1132b`. These are all the migrations that took over 3 s; misses are bold.
+
+| Rows | Changes/s | Migration | Expected / took, s |
+|--:|--:|---|---|
+| 5M | 2,000 | First build | 9.8 / 8.1, 8.0 / 7.3, 10.2 / 7.4, 9.5 / 8.7, 9.3 / 9.4, 9.5 / 8.7 |
+| 5M | 2,000 | 04, full refresh | **11.9 / 4.4**, **1.8 / 4.1**, 2.8 / 4.0 |
+| 5M | 2,000 | 05, full refresh | 5.6 / 3.8, 2.6 / 3.3 |
+| 5M | 10,000 | First build | 8.3 / 7.1, 9.4 / 7.7, 10.2 / 8.2, 9.4 / 8.2, 12.2 / 7.6, 9.6 / 6.2 |
+| 5M | 10,000 | 04, full refresh | 4.2 / 7.2, 4.0 / 5.1, 4.6 / 6.9 |
+| 5M | 10,000 | 05, full refresh | 6.4 / 4.6, 4.1 / 5.5, 4.9 / 5.4 |
+| 20M | 2,000 | First build | 15.8 / 17.9, 15.9 / 13.3, 15.4 / 10.7, 15.8 / 10.1, **50.7 / 10.2**, 16.1 / 11.0 |
+| 20M | 2,000 | 04, full refresh | 6.7 / 12.2, 4.9 / 5.3, 4.2 / 6.1 |
+| 20M | 2,000 | 05, full refresh | 10.0 / 8.9, 4.2 / 5.5, 4.8 / 4.2 |
+| 20M | 2,000 | 06, full refresh | **1.1 / 3.1** |
+| 20M | 10,000 | First build | 14.6 / 10.9, 16.1 / 9.5, 16.0 / 11.3, 15.3 / 12.4, 15.3 / 9.8, **61.9 / 11.4** |
+| 20M | 10,000 | 04, full refresh | 6.6 / 8.5, 8.6 / 6.0, 5.7 / 6.7 |
+| 20M | 10,000 | 05, full refresh | 7.0 / 5.9, 6.7 / 10.0, 5.6 / 7.3 |
+
+**43 of 48 were within a factor of 2, just short of the nine in ten that we want.** None passed its bound in time or in disk,
+where disk means the bytes of the migration's own stores and not the node's whole folder. Two first builds were put at five
+times their cost, on the workload that the other runs judged well; we suspect their samples. At 3 billion rows, with the same model, the three long migrations were within a factor of 2; on 32 cores, at up to 100M rows, 10 of 11 were.
