@@ -188,7 +188,7 @@ def pauses(stage):
 
 def steps(stage):
     """A crash after one backfill of a migration has finished, while the next is under way."""
-    fleet, _, analysts = stage.open(["ranked_a", "running_a"], a=15)
+    fleet, _, analysts = stage.open(["ranked_a", "running_a"], a=75)
     for family, saved, victims in [("ranked_a", False, [0]), ("running_a", True, [0, 1, 2]), ("running_a", False, [1]), ("ranked_a", True, [0])]:
         change, roles = analysts.draft("green", family), stage.roles()
         applying = analysts.launch(change, "--cpu-share", "2%", "--retain", "0")
@@ -196,6 +196,8 @@ def steps(stage):
                 work_of(m, family, "rows_written", saved) and work_of(m, family + "_sum", "rows_read") for m in status["migrations"]), 90):
             sleep(0 if saved else 2.6)
         stage.record.exercised["crashes after a finished step"] += applying.is_alive()
+        if not applying.is_alive():
+            stage.miss(f"the migration of {family} ended before the crash")
         stage.crash(f"kill {len(victims)}, {'once a checkpoint has' if saved else 'after'} a finished step", *[roles[v] for v in victims], down=1)
         stage.finish(applying)
 

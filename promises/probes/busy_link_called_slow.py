@@ -31,7 +31,7 @@ NOISE = " || ".join(f"md5(i || '{salt}')" for salt in range(25))
 
 
 def joined(key):
-    return f"CREATE MATERIALIZED VIEW by_{key} AS SELECT p.id, label, n FROM parcels p JOIN tariffs t ON t.id = p.{key};\n"
+    return f"CREATE MATERIALIZED VIEW by_{key} AS SELECT p.id, label, t.id AS tariff FROM parcels p JOIN tariffs t ON t.n = p.{key};\n"
 
 
 def tc(command):

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Usage: finished_backfill_is_redone.py LAUNCHER
 
-A migration has two steps: a ranking of 400,000 rows, and a total that reads it. The status shows the first finished and the
+A migration has two steps: a ranking of 4 million rows, and a total that reads it. The status shows the first finished and the
 second under way. Two seconds later a follower is killed. This is tried three times.
 
 Expected: the migration goes on without reading the ranking's input again (P6).
@@ -36,7 +36,7 @@ with Harness(sys.argv[1]) as harness:
     cluster = harness.cluster(3)
     code, output = apply(cluster, GRAPH.format(7))
     assert code == 0, output
-    copy(cluster, "sales", 0, 400_000)
+    copy(cluster, "sales", 0, 4_000_000)
     redone, kills = 0, 0
     for order in (11, 13, 17):
         leader, victim, ended = cluster.coordinator(), cluster.follower(), []
