@@ -177,6 +177,36 @@ class OverrunTest {
                         .checkpoint()
                         .point()
                         .covers(cluster.log.witness().committed()));
+        killNodesInAViewForAMinute();
+
+        assertThat(steps)
+                .filteredOn(Step.SetAsideStores.class::isInstance)
+                .singleElement()
+                .asString()
+                .contains("ran out of memory twice");
+        assertThat(cluster.log.witness().setAside().all()).isEmpty();
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
+    /** About one seed in ten shows it. */
+    @Test
+    @ExpectedToFail(
+            value = "Deaths in the replay up to a set-aside view are not counted, so the view does not return",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatKillsThemInTheReplayOfEarlierWrites() {
+        for (long seed = 1; seed <= 100; seed++) {
+            start(seed, Setup.steady());
+            stopTraffic();
+            cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+            killNodesInAViewForAMinute();
+
+            assertThat(cluster.log.witness().setAside().all())
+                    .as("seed " + seed)
+                    .isEmpty();
+        }
+    }
+
+    private void killNodesInAViewForAMinute() {
         int fatal = storeOf("by_customer");
         var dying = new HashSet<NodeId>();
         world.watch(new Observer() {
@@ -201,14 +231,6 @@ class OverrunTest {
         });
         rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
         world.runFor(Duration.ofSeconds(60));
-
-        assertThat(steps)
-                .filteredOn(Step.SetAsideStores.class::isInstance)
-                .singleElement()
-                .asString()
-                .contains("ran out of memory twice");
-        assertThat(cluster.log.witness().setAside().all()).isEmpty();
-        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     /** The audit fails the run if any view is set aside. */
@@ -240,7 +262,11 @@ class OverrunTest {
     }
 
     private void start(Setup setup) {
-        rehearsal = new Rehearsal(1, setup, Definition.PLAIN);
+        start(1, setup);
+    }
+
+    private void start(long seed, Setup setup) {
+        rehearsal = new Rehearsal(seed, setup, Definition.PLAIN);
         cluster = rehearsal.cluster;
         world = rehearsal.world;
         world.watch(new Observer() {

@@ -31,6 +31,7 @@ import dev.shunt.testing.EngineRig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,20 +63,29 @@ class VerifierTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT id, town, amount FROM sales LEFT JOIN shops USING (shop)",
+                "SELECT id, town, amount FROM sales LEFT JOIN shops ON sales.shop = shops.shop / 2",
                 "SELECT shop, sum(amount), avg(weight) FROM sales GROUP BY shop",
                 "SELECT town, count(DISTINCT amount) FROM sales JOIN shops USING (shop) GROUP BY town",
                 "SELECT id, amount, rank() OVER (PARTITION BY shop ORDER BY amount) FROM sales",
                 "SELECT amount FROM sales EXCEPT ALL SELECT shop FROM shops"
             })
     void passesASoundViewAndCatchesAChangeThatTheEngineMissedUntilItIsRebuilt(String query) {
+        assertIsCaughtUntilRebuilt(query, () -> List.of(sale(7, 1_000_000, 8), sale(SALES + 1, 2_000_000, 8)));
+    }
+
+    /** Such a view reads the sales themselves, so only its copy of the towns can fall behind. */
+    @Test
+    void soItDoesWithALookup() {
+        assertIsCaughtUntilRebuilt(
+                "SELECT id, town, amount FROM sales LEFT JOIN shops USING (shop)",
+                () -> List.of(EngineRig.upsert(live.catalog().tables().get("shops"), 9L, "elsewhere")));
+    }
+
+    private void assertIsCaughtUntilRebuilt(String query, Supplier<List<RowChange>> missed) {
         define(query);
         assertThat(verify(1).verdict()).isEqualTo(Verdict.SAME);
 
-        writeUnseen(List.of(
-                sale(7, 1_000_000, 8),
-                sale(SALES + 1, 2_000_000, 8),
-                EngineRig.upsert(live.catalog().tables().get("shops"), 9L, "elsewhere")));
+        writeUnseen(missed.get());
 
         assertThat(verify(1).verdict()).isEqualTo(Verdict.DIFFERENT);
 
