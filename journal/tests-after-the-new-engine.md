@@ -33,3 +33,20 @@ and asked of each whether it is as strict, and whether a deleted case is still c
 The other changed tests are as strict or stricter, or count in other units (`WindowWorkTest`: 250 rows for 10 pages of up to 31).
 The other deleted ones have successors (`JoinMemoryTest`, `SamplerTest`, `DamageTest`, `RandomOrdersTest`), or lost their subject: RocksDB's manifest, layers and the row cache,
 the blocks of tables, and pieces of a backfill that epochs applied. With those went `BuildPaceTest`'s bound of 2 s on the lag beside a build.
+
+## A second review, from `ccd44c92` to `d1c79c83`
+Again by someone who wrote none of it. The regenerated golden plans were not read, and no bug was planted.
+
+| Test | As strict? |
+|---|---|
+| `OverrunTest.aViewThatKillsNodes…` waits for a checkpoint | **No: the wait avoids a bug.** Without it, the view is still set aside after a minute with 2 of 20 seeds; with it, or at `e77b0a81`, with none. `soDoesOneThatKillsThemInTheReplay…` now shows that, and is expected to fail. With two other seeds, and one at `e77b0a81`, the view is set aside twice within 2 ms |
+| `VerifierTest` also damaged a shop | **No:** that alone could satisfy the cases that read shops. They damage only sales again, one of them under a stored join, and the lookup has its own case |
+| `EveryStepTest.aCancelledRebuild…` adds a read | Yes. The read is audited, and no assertion changed. All 35 cases now pass without it too |
+| `ResumeTest`, with two backfills | Yes for its view, whose count is still exact. It no longer pins the other views' rows, of which the struck run reads 36 fewer |
+| `BufferedWritesTest.aShortBuild…` | Nearly. It still demands exactly two requeues, and an end. But it allows ten heavy writes before those, and needs four, where it allowed two: a split epoch restarts the backfill uncounted |
+| `LarkspurChangesTest` | Looser: a family's narrow copies count once, so copies that pile up would pass |
+| `NodeLimitTest`, the median | It bounds rows read, and no longer allocation, which had passed its bound of 3 times by 3% |
+| `PlannerTest` | It no longer counts the joins |
+| `KeyPrefixesTest`, and the scenarios "on indexes" | The same assertions, but not on the default layout |
+
+The others are as strict, or expect what lookups changed on purpose.
