@@ -1057,3 +1057,32 @@ A step is finished once a checkpoint has it. In (bc) and (bn) none had, and the 
 and both judges agree on 13 records of this run. Nobody else has reviewed the change.
 
 The judge still does not look at ranges that are lost before a backfill's end. In `steps`, a scan of 280,000 rows had read 252,000 at a kill, and read 473,000 after it. Probably its two backfills resumed with a pass each.
+
+## 2027-01-08: the whole list at d1c79c83
+Seed 81619, seven at a time on 32 cores with default options, at a load of up to 110. **35 of 37 held, and two probes missed their case** (bq). In 55,029 transactions, 64,111 reads and 668 changes,
+no answer was wrong and no write was lost. The worst lag and the longest wait to write were 6.4 s. Only `damage` and `full_disks` have errors in their nodes' logs. (bo) and (bp) did not recur.
+
+| The referee with `--faults`: five nodes on 12 cores, 2,000 changes a second | Seed | Rows | Faults during an `apply` | Worst lag | Verdict |
+|---|---|---|---|---|---|
+| `larkspur` | 816191 | 200,000 | 3 of 14 | 3.9 s | Right, in 1,070 comparisons |
+| `parcels` | 816192 | 800,000 | 8 of 12 | 4.1 s | Right, in 472 |
+
+The earlier 13.9 s of `larkspur` did not recur, and remains untraced.
+
+**(bq) The engine has outrun three checks.** Each was changed and run once, with its bounds as they were. Nobody else has reviewed those changes.
+
+| Check | Why it missed | Change | Verdict |
+|---|---|---|---|
+| `busy_link` | A join on a key moves no rows | It joins on another column | Held: no false alarm, and the capped node was found in 3.7 s |
+| `step_redone` | Its migrations ended before the kill | 4 million rows, not 400,000; 233 s | Held: no row redone in three kills |
+| `steps` | So did two of its four, yet it "held" | 1.5 million rows, not 300,000; 345 s. A late kill is a miss | Seed 81620: all four hit, and **P6 broke** (br) |
+
+**(br) 9,225 of a ranking's 1,489,638 rows were read again after a checkpoint had its backfill.** It stands as broken, under the old rule too, though we take it for an error of the judge.
+That assumes that only a running sum has a second backfill, but the plan gives this view one too: a check of its formula, on the same pass. The ranking's 1.4 million rows were not written again,
+and its reader went on at once. So it was probably the check that lost its last range, which is allowed. The status adds up a view's backfills, so the record cannot prove that.
+
+**(bs) The old rule of P6 would have blamed `mixture`**, and no other record of the list. A grouping read 86,110 of its 86,189 rows again. Its scan had taken about a second, which is one range.
+The coordinator froze within a second of its end, and the logs show that the next checkpoint was never staged. The two checkpoints before had counted the rows but evidently kept no range. We agree with the new rule.
+
+Someone who did not write that rule has now reviewed it. It follows docs/guarantees.md, and is stricter in bounding what a failover may take back. It is looser in that a few saved rows no longer
+count as a saved backfill. Its bound allows at least 2 s of scanning, so it says nothing of a shorter scan. The judge would need no such guesses if the status named each backfill, with its saved ranges.
