@@ -13,7 +13,7 @@ import java.util.Optional;
 /** What the nodes of this machine, if there are any, take from it. */
 public final class MachineWatch implements AutoCloseable {
     /** Processor time used so far. */
-    public record CpuSeconds(double nodes, double driver) {}
+    public record CpuSeconds(double nodes, double driver, ThreadTimes threads) {}
 
     private static final String PEAK_RESIDENT = "VmHWM:";
 
@@ -33,7 +33,9 @@ public final class MachineWatch implements AutoCloseable {
 
     public CpuSeconds cpu() {
         return new CpuSeconds(
-                processes.stream().mapToDouble(MachineWatch::cpuSeconds).sum(), cpuSeconds(ProcessHandle.current()));
+                processes.stream().mapToDouble(MachineWatch::cpuSeconds).sum(),
+                cpuSeconds(ProcessHandle.current()),
+                new ThreadTimes(processes));
     }
 
     /** The peaks so far, with the cores that were used in the window between two readings. */
@@ -47,6 +49,7 @@ public final class MachineWatch implements AutoCloseable {
         }
         return Optional.of(new Report.Usage(
                 (after.nodes - before.nodes) / window.seconds(),
+                after.threads.coresSince(before.threads, window.seconds()),
                 (after.driver - before.driver) / window.seconds(),
                 resident,
                 disk.peakOfAll()));

@@ -2,6 +2,7 @@ package dev.shunt.bench.report;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -76,7 +77,12 @@ public record Report(
     public record Latency(int samples, double p50Millis, double p99Millis, double worstMillis) {}
 
     /** The cores are averages over the steady phase. Resident memory is that of the largest node. */
-    public record Usage(double nodeCores, double driverCores, long peakResidentBytes, long peakDiskBytes) {}
+    public record Usage(
+            double nodeCores,
+            Map<String, Double> coresByKind,
+            double driverCores,
+            long peakResidentBytes,
+            long peakDiskBytes) {}
 
     /** {@code failedReads} met an error that a client may retry, so they are not wrong. */
     public record Answers(

@@ -7,8 +7,10 @@ import dev.shunt.change.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** A report as text for a terminal. */
 public final class ReportTable {
@@ -165,6 +167,14 @@ public final class ReportTable {
         add(
                 "%nSteady CPU: %.1f cores for the nodes, %.1f for the benchmark itself.%n",
                 usage.nodeCores(), usage.driverCores());
+        if (!usage.coresByKind().isEmpty()) {
+            add(
+                    "Of those: %s.%n",
+                    usage.coresByKind().entrySet().stream()
+                            .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                            .map(kind -> String.format(Locale.ROOT, "%s %.2f", kind.getKey(), kind.getValue()))
+                            .collect(Collectors.joining(", ")));
+        }
         add(
                 "Peak resident memory of a node: %s. Peak disk of all nodes: %s.%n",
                 Units.size(usage.peakResidentBytes()), Units.size(usage.peakDiskBytes()));
