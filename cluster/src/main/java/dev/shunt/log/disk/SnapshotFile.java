@@ -1,15 +1,13 @@
 package dev.shunt.log.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.shunt.log.trust.LogPosition;
+import dev.shunt.trace.files.FlushedAsItGrows;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,9 +34,10 @@ public record SnapshotFile(Path path, LogPosition last, LogEntryProto voters) {
     }
 
     static void write(Path path, LogPosition last, LogEntryProto voters, Content state) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
+        try (var file = new FileOutputStream(path.toFile())) {
+            FileChannel channel = file.getChannel().position(Integer.BYTES);
             var checksum = new CRC32C();
-            var checked = new CheckedOutputStream(new FlushedAsItGrows(channel.position(Integer.BYTES)), checksum);
+            var checked = new CheckedOutputStream(new FlushedAsItGrows(file), checksum);
             var output = new DataOutputStream(new BufferedOutputStream(checked, BUFFER_BYTES)) {
                 @Override
                 public void close() {

@@ -50,10 +50,11 @@ public final class DiskFolder implements Folder {
     public Output create(String name) throws IOException {
         forget(name);
         var stream = new FileOutputStream(path().resolve(name).toFile());
+        var paced = new FlushedAsItGrows(stream);
         return new Output() {
             @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {
-                stream.write(bytes, offset, length);
+                paced.write(bytes, offset, length);
             }
 
             @Override

@@ -1,18 +1,17 @@
-package dev.shunt.log.disk;
+package dev.shunt.trace.files;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 
 /** Flushes a large file in small steps, as one great flush would hold up the log's own flushes on the same disk. */
-final class FlushedAsItGrows extends OutputStream {
+public final class FlushedAsItGrows extends OutputStream {
     private static final int STEP_BYTES = 2 << 20;
 
-    private final FileChannel file;
+    private final FileOutputStream file;
     private int unflushed;
 
-    FlushedAsItGrows(FileChannel file) {
+    public FlushedAsItGrows(FileOutputStream file) {
         this.file = file;
     }
 
@@ -24,11 +23,12 @@ final class FlushedAsItGrows extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
-            int written = file.write(ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, STEP_BYTES)));
-            done += written;
-            unflushed += written;
-            if (unflushed >= STEP_BYTES) {
-                file.force(false);
+            int step = Math.min(length - done, STEP_BYTES - unflushed);
+            file.write(bytes, offset + done, step);
+            done += step;
+            unflushed += step;
+            if (unflushed == STEP_BYTES) {
+                file.getFD().sync();
                 unflushed = 0;
             }
         }
