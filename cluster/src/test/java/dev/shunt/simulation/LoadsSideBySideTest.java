@@ -20,6 +20,7 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -49,6 +50,27 @@ class LoadsSideBySideTest {
     }
 
     @Test
+    void whatIsAcknowledgedShowsInTimeThoughCostlierRowsAllFallOnOneShard() {
+        var loaders = new Loaders(12).started();
+
+        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(30));
+        loaders.writeUntilSeen();
+
+        assertThat(loaders.longestUnseen).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    void norDoesASteadyWriterWaitForThem() {
+        var loaders = new Loaders(12).started();
+        loaders.writeUntilSeen();
+
+        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(30));
+
+        assertThat(IntStream.range(0, 8).mapToObj(_ -> loaders.writeUntilSeen()))
+                .allSatisfy(took -> assertThat(took).isLessThan(Rehearsal.FRESHNESS));
+    }
+
+    @Test
     void theirKeysGoThroughTheLogOnlyOnceSomebodyHasReadInOrderToWrite() {
         var loaders = new Loaders(3);
         loaders.world.runFor(ofMinutes(11));
@@ -66,6 +88,7 @@ class LoadsSideBySideTest {
         private final Client.Reading basis;
         private int nextKey = 1_000;
         private long committedRows;
+        private Duration longestUnseen = Duration.ZERO;
 
         Loaders(int nodes) {
             this.nodes = nodes;
@@ -103,6 +126,18 @@ class LoadsSideBySideTest {
                     : Duration.ZERO);
         }
 
+        /** Every epoch takes as long as if one node had all its rows. */
+        void chargeOneShard(Duration row) {
+            charge(row.multipliedBy(nodes));
+        }
+
+        private void watch(CommitPoint point, Duration acknowledgedAt) {
+            longestUnseen = Collections.max(List.of(longestUnseen, world.now().minus(acknowledgedAt)));
+            if (!cluster.log.witness().latest().point().covers(point)) {
+                world.after(ofMillis(200), () -> watch(point, acknowledgedAt));
+            }
+        }
+
         long rowsPerSecond() {
             long before = committedRows;
             world.runFor(ofSeconds(4));
@@ -113,6 +148,7 @@ class LoadsSideBySideTest {
             Duration sent = world.now();
             var note = new Put("notes", 1, List.of(1), basis.publication().version());
             CommitPoint point = ((Outcome.Committed) await(client(0).write(basis, List.of(note)))).point();
+            watch(point, world.now());
             world.runUntil(
                     "the write",
                     ofMinutes(1),
@@ -138,7 +174,10 @@ class LoadsSideBySideTest {
                     .toList();
             nextKey += LOAD_ROWS;
             var _ = client.load(basis, orders).thenAccept(outcome -> {
-                committedRows += outcome instanceof Outcome.Committed ? LOAD_ROWS : 0;
+                if (outcome instanceof Outcome.Committed(CommitPoint point)) {
+                    committedRows += LOAD_ROWS;
+                    watch(point, world.now());
+                }
                 keepLoading(client);
             });
         }

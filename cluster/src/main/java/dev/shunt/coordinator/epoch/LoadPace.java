@@ -40,10 +40,16 @@ public final class LoadPace {
 
     private final Map<Set<StoreId>, Double> rowsPerSecond = new HashMap<>();
     private long partRows;
+    private boolean inBulk;
 
     LoadPace(Limits limits) {
         this.limits = limits;
         partRows = firstPartRows();
+    }
+
+    /** Beside other writers, loads have only the room that one shard could work off in time. */
+    public void allowBulk(boolean allowed) {
+        inBulk = allowed;
     }
 
     /** A load with so many rows such as this one's is large. */
@@ -84,11 +90,11 @@ public final class LoadPace {
 
     /** If so many rows of loads waited for the usual time of an epoch, the next loads would soon find no room. */
     long rowsWorthAnEpoch() {
-        return Math.ceilDiv(limits.loadedRows(), 4);
+        return Math.ceilDiv(mostRows(), 4);
     }
 
     long partRows() {
-        return partRows;
+        return Math.min(partRows, Math.ceilDiv(mostRows(), 6));
     }
 
     void largeLoadBegins() {
@@ -143,7 +149,11 @@ public final class LoadPace {
         return Math.clamp(
                 (long) (rowsPerSecond.getOrDefault(tables, 0.0) * seconds(LONGEST_WHOLE)),
                 shareOfLimit(12),
-                limits.loadedRows());
+                mostRows());
+    }
+
+    private long mostRows() {
+        return inBulk ? limits.loadedRows() : limits.largeLoadRows();
     }
 
     private static Set<StoreId> tablesOf(LoadManifest load) {

@@ -5,6 +5,7 @@ import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
@@ -71,6 +72,7 @@ public final class WriteIntake {
     private final LockedKeys lockedKeys;
     private final EndingMigrations endings;
     private final FollowedTables followedTables;
+    private final Acknowledgements acknowledgements;
     private final PollingLoads polling = new PollingLoads();
     private final List<Waiting> queue = new ArrayList<>();
     /** When each write first came that has been told to come again. It keeps its place in the queue. */
@@ -82,6 +84,7 @@ public final class WriteIntake {
     private int entriesInFlight;
     private long bytesInFlight;
     private long filedRowsInFlight;
+    private boolean loadsWait;
 
     public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations) {
         this.generations = generations;
@@ -90,6 +93,7 @@ public final class WriteIntake {
         this.pace = pace;
         lockedKeys = new LockedKeys(term, roster);
         followedTables = new FollowedTables(term);
+        acknowledgements = new Acknowledgements(term);
         endings = new EndingMigrations(term, generations);
     }
 
@@ -103,6 +107,9 @@ public final class WriteIntake {
         boolean admitted = part.index() > 0
                 || (part.commitIf().isEmpty()
                         && term.ledger().unfinishedWrites().contains(part.transaction()));
+        if (part.commitIf().isPresent() && part.load().isEmpty()) {
+            acknowledgements.expectWriter();
+        }
         Duration now = term.loop().now();
         Optional<Duration> cameBefore = Optional.ofNullable(turnedAway.remove(part.transaction()));
         var waiting = new Waiting(part, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
@@ -156,6 +163,7 @@ public final class WriteIntake {
     }
 
     public void review() {
+        acknowledgements.sendThoseThatShow();
         send();
         if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
@@ -180,17 +188,28 @@ public final class WriteIntake {
         if (result instanceof WriteResult.NotTaken(Reason why) && (why == Reason.BEHIND || why == Reason.DISK_FULL)) {
             turnedAway.put(waiting.part.transaction(), waiting.firstCame);
         }
-        waiting.result.complete(result);
+        if (result instanceof WriteResult.Decided(Outcome.Committed(CommitPoint point))) {
+            acknowledgements.sendOrWithhold(
+                    point,
+                    waiting.part.load().isPresent(),
+                    term.ledger().unpublishedFiledRows() + filedRowsInFlight,
+                    loadsWait,
+                    waiting.result);
+        } else {
+            waiting.result.complete(result);
+        }
     }
 
     public void refuseAll() {
         queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
         queue.clear();
+        acknowledgements.abandon();
         lockedKeys.forget();
         pause.ifPresent(current -> current.answer.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 
     private void send() {
+        pace.loads().allowBulk(acknowledgements.allowBulk());
         lockedKeys.review();
         pause.ifPresent(this::reviewPause);
         while (pause.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
@@ -232,7 +251,7 @@ public final class WriteIntake {
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
-        boolean loadsWait = false;
+        loadsWait = false;
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();

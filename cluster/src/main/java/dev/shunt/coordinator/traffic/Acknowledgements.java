@@ -1,0 +1,92 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.protocol.WriteResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the promise of freshness beside a bulk load. That may have rows unpublished for every core of the cluster, and a view
+ * may bring them all to one shard. So it gets that room only while nobody has been promised anything, and what is committed
+ * among its rows is acknowledged once it shows.
+ */
+final class Acknowledgements {
+    /** Whoever writes this often never finds a bulk load's rows in the way. */
+    private static final Duration WRITER_EXPECTED_FOR = Duration.ofSeconds(2);
+
+    private record Withheld(CommitPoint point, boolean isLoad, CompletableFuture<WriteResult> answer) {}
+
+    private final LeaderTerm term;
+    private final List<Withheld> withheld = new ArrayList<>();
+    private CommitPoint promised;
+    private Duration writerExpectedUntil;
+
+    Acknowledgements(LeaderTerm term) {
+        this.term = term;
+        promised = term.ledger().committed();
+        writerExpectedUntil = term.loop().now();
+    }
+
+    /** Whether loads may take the room of the whole cluster. */
+    boolean allowBulk() {
+        return !expectsAWriter() && term.ledger().latest().point().covers(promised);
+    }
+
+    /** A write that is no load has come. */
+    void expectWriter() {
+        writerExpectedUntil = term.loop().now().plus(WRITER_EXPECTED_FOR);
+    }
+
+    /**
+     * @param loadedRows those of loads that are unpublished, or on their way into the log
+     * @param loadsWait whether more loads want room, which they get sooner if this one is promised nothing
+     */
+    void sendOrWithhold(
+            CommitPoint point,
+            boolean isLoad,
+            long loadedRows,
+            boolean loadsWait,
+            CompletableFuture<WriteResult> answer) {
+        // Beside the whole loads there may be two parts of a large one.
+        boolean inBulk = loadedRows * 2 / 3 > term.limits().largeLoadRows();
+        var acknowledgement = new Withheld(point, isLoad, answer);
+        if (term.limits().loadedRows() > term.limits().largeLoadRows()
+                && (inBulk || (loadsWait && !expectsAWriter()))) {
+            withheld.add(acknowledgement);
+        } else {
+            send(acknowledgement);
+        }
+    }
+
+    void sendThoseThatShow() {
+        if (!withheld.isEmpty()) {
+            CommitPoint shown = term.ledger().latest().point();
+            List<Withheld> due =
+                    withheld.stream().filter(each -> shown.covers(each.point)).toList();
+            withheld.removeIf(each -> shown.covers(each.point));
+            due.forEach(this::send);
+        }
+    }
+
+    /** Their gateways ask the next coordinator, which finds them committed. */
+    void abandon() {
+        withheld.forEach(each -> each.answer.completeExceptionally(LeaderTerm.notCoordinator()));
+        withheld.clear();
+    }
+
+    private void send(Withheld acknowledgement) {
+        promised = promised.covers(acknowledgement.point) ? promised : acknowledgement.point;
+        if (!acknowledgement.isLoad) {
+            expectWriter();
+        }
+        acknowledgement.answer.complete(new WriteResult.Decided(new Outcome.Committed(acknowledgement.point)));
+    }
+
+    private boolean expectsAWriter() {
+        return term.loop().now().compareTo(writerExpectedUntil) < 0;
+    }
+}
