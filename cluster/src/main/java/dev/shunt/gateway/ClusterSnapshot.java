@@ -9,7 +9,6 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -20,7 +19,6 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.List;
@@ -181,10 +179,6 @@ final class ClusterSnapshot implements Snapshot {
     }
 
     private IntStream shardsOf(Store store, List<Object> keyPrefix) {
-        if (keyPrefix.size() < store.partitionWidth()) {
-            return IntStream.range(0, leaders.size());
-        }
-        byte[] key = KeyCodec.encode(keyPrefix.subList(0, store.partitionWidth()));
-        return IntStream.of(Partitioner.shardOf(key, key.length, leaders.size()));
+        return store.shardsOf(keyPrefix, leaders.size());
     }
 }

@@ -14,8 +14,13 @@ import java.util.List;
  *
  * @param partitionWidth how many leading parts of the order decide a row's shard
  * @param keyWidth how many leading parts a lookup usually gives. Runs keep filters of those, so a lookup by fewer is slower
+ * @param spread if not 0, rows that share their first part lie on so many shards; see {@link dev.shunt.algebra.IndexOrder}
  */
-public record BatchShape(RowOrder order, int width, int partitionWidth, Combine combine, int keyWidth) {
+public record BatchShape(RowOrder order, int width, int partitionWidth, Combine combine, int keyWidth, int spread) {
+    public BatchShape(RowOrder order, int width, int partitionWidth, Combine combine, int keyWidth) {
+        this(order, width, partitionWidth, combine, keyWidth, 0);
+    }
+
     /** A multiset is looked up by the parts that decide the shard, and other rows by their whole position. */
     public BatchShape(RowOrder order, int width, int partitionWidth, Combine combine) {
         this(
@@ -29,7 +34,7 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
     }
 
     public BatchShape withKeyWidth(int parts) {
-        return new BatchShape(order, width, partitionWidth, combine, parts);
+        return new BatchShape(order, width, partitionWidth, combine, parts, spread);
     }
 
     /** How many of the last columns are totals. */
@@ -203,13 +208,23 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         }
         var hashes = new long[shards.length];
         Arrays.fill(hashes, KeyHash.START);
+        boolean inTwoSteps = spread > 0 && partitionWidth > 1;
         for (int part = 0; part < partitionWidth; part++) {
             addToHashes(order.parts().get(part), rows, hashes);
+            if (part == 0 && inTwoSteps) {
+                advance(shards, hashes, shardCount, shardCount);
+            }
         }
-        for (int row = 0; row < shards.length; row++) {
-            shards[row] = KeyHash.shardOf(KeyHash.finish(hashes[row]), shardCount);
-        }
+        advance(shards, hashes, inTwoSteps ? Math.min(spread, shardCount) : shardCount, shardCount);
         return shards;
+    }
+
+    /** Moves each row on by fewer than {@code steps} shards, as its hash says. */
+    private static void advance(int[] shards, long[] hashes, int steps, int shardCount) {
+        for (int row = 0; row < shards.length; row++) {
+            int shard = shards[row] + KeyHash.shardOf(KeyHash.finish(hashes[row]), steps);
+            shards[row] = shard < shardCount ? shard : shard - shardCount;
+        }
     }
 
     private static void addToHashes(RowOrder.Part part, WeightedBatch rows, long[] hashes) {

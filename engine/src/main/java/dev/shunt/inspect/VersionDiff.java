@@ -26,6 +26,7 @@ public record VersionDiff(QueryRunner runner, Snapshot snapshot) {
     public static List<String> changed(Catalog catalog) {
         String schema = Catalog.held("");
         return catalog.relations().keySet().stream()
+                .filter(name -> !catalog.isIndex(name))
                 .map(name -> name.startsWith(schema) ? name.substring(schema.length()) : name)
                 .distinct()
                 .filter(name -> !Objects.equals(

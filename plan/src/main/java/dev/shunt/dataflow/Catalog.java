@@ -2,9 +2,11 @@ package dev.shunt.dataflow;
 
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.IndexDefinition;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,9 +48,15 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
      * A table or view: the sum of some flows.
      *
      * @param checks the checks of this view and of all above it; while one holds a row, reads fail
+     * @param index present for an index, which no statement can name
      */
     @SuppressWarnings("JavaLangClash") // Outside this file it is always Catalog.Readable.
-    public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {
+    public record Readable(
+            List<Field> fields, List<Flow> flows, List<StoreId> checks, Optional<IndexDefinition> index) {
+        public Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {
+            this(fields, flows, checks, Optional.empty());
+        }
+
         /** The stores that a read of it looks at. */
         public Stream<StoreId> stores() {
             return Stream.concat(flows.stream().flatMap(flow -> flow.source().stores()), checks.stream());
@@ -64,7 +72,8 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
             return new Readable(
                     fields,
                     flows.stream().map(flow -> flow.over(stores)).toList(),
-                    checks.stream().map(stores).toList());
+                    checks.stream().map(stores).toList(),
+                    index);
         }
     }
 
@@ -75,6 +84,21 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
                 : Stream.empty();
     }
 
+    public boolean isIndex(String name) {
+        return relations.containsKey(name) && relations.get(name).index.isPresent();
+    }
+
+    /** The names of the indexes on a table or view. One of a held version has that version's. */
+    public List<String> indexesOf(String name) {
+        var found = new ArrayList<String>();
+        relations.forEach((other, readable) -> readable.index.ifPresent(index -> {
+            if (name.equals(other.startsWith(held("")) ? held(index.relation()) : index.relation())) {
+                found.add(other);
+            }
+        }));
+        return found;
+    }
+
     /** The name under which a table or view of a held version is read. */
     public static String held(String name) {
         return HELD_SCHEMA + "." + name;
@@ -82,7 +106,9 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
 
     @Override
     public Optional<List<Field>> fields(String name) {
-        return Optional.ofNullable(relations.get(name)).map(Readable::fields);
+        return Optional.ofNullable(relations.get(name))
+                .filter(found -> found.index.isEmpty())
+                .map(Readable::fields);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.shunt.dataflow;
 
+import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
+import dev.shunt.value.KeyCodec;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,6 +20,23 @@ public sealed interface Store {
 
     int partitionWidth();
 
+    /** If present, it says how the rows are sorted and spread. Otherwise every key column ascends, with NULL last. */
+    default Optional<IndexOrder> indexOrder() {
+        return this instanceof Index index ? index.order : Optional.empty();
+    }
+
+    /** The shards that may have rows with these values in the first key columns. */
+    default IntStream shardsOf(List<Object> keyPrefix, int shardCount) {
+        if (indexOrder().isPresent() && !keyPrefix.isEmpty()) {
+            return indexOrder().get().shardsOf(keyPrefix.getFirst(), shardCount);
+        }
+        if (keyPrefix.size() < partitionWidth()) {
+            return IntStream.range(0, shardCount);
+        }
+        byte[] key = KeyCodec.encode(keyPrefix.subList(0, partitionWidth()));
+        return IntStream.of(Partitioner.shardOf(key, key.length, shardCount));
+    }
+
     /**
      * If present, a shard that first meets this store starts it as a copy-on-write fork of that one, as it stands
      * before the epoch. The two have the same shape, but for accumulators that only one of them names.
@@ -32,7 +51,14 @@ public sealed interface Store {
                 new Groups(
                         id, groups.keyWidth, groups.partitionWidth, groups.accumulators, List.of(), Optional.empty());
             case Index index ->
-                new Index(id, index.keyWidth, index.partitionWidth, index.mostListed, List.of(), Optional.empty());
+                new Index(
+                        id,
+                        index.keyWidth,
+                        index.partitionWidth,
+                        index.mostListed,
+                        index.order,
+                        List.of(),
+                        Optional.empty());
             case Ranking ranking ->
                 new Ranking(
                         id,
@@ -95,15 +121,28 @@ public sealed interface Store {
      * @param mostListed present only for the referrers of a {@link Source.Lookup}, which nothing else reads. A shard that has
      *     more rows than this, or than a batch, for a key may <em>mark</em> the key, and keep none of them. The lookup then finds the
      *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay
+     * @param order present only for the store of a CREATE INDEX, which no join reads
      */
     record Index(
             StoreId id,
             int keyWidth,
             int partitionWidth,
             OptionalInt mostListed,
+            Optional<IndexOrder> order,
             List<StoreInput> inputs,
             Optional<StoreId> forkOf)
             implements Derived {
+        /** One for a join. */
+        public Index(
+                StoreId id,
+                int keyWidth,
+                int partitionWidth,
+                OptionalInt mostListed,
+                List<StoreInput> inputs,
+                Optional<StoreId> forkOf) {
+            this(id, keyWidth, partitionWidth, mostListed, Optional.empty(), inputs, forkOf);
+        }
+
         /** One that keeps all its rows. */
         public Index(StoreId id, int keyWidth, int partitionWidth, List<StoreInput> inputs, Optional<StoreId> forkOf) {
             this(id, keyWidth, partitionWidth, OptionalInt.empty(), inputs, forkOf);

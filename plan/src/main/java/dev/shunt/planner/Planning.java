@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.IndexDefinition;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Catalog;
@@ -282,8 +283,15 @@ final class Planning {
 
     private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
         var relations = new LinkedHashMap<String, Catalog.Readable>();
-        readings.forEach((name, reading) ->
-                relations.put(name, new Catalog.Readable(reading.fields, transition.flows(name), reading.checks)));
+        var indexes = new HashMap<String, IndexDefinition>();
+        views.forEach(view -> view.definition().index().ifPresent(index -> indexes.put(view.name(), index)));
+        readings.forEach((name, reading) -> relations.put(
+                name,
+                new Catalog.Readable(
+                        reading.fields,
+                        transition.flows(name),
+                        reading.checks,
+                        Optional.ofNullable(indexes.get(name)))));
         var digests = new LinkedHashMap<String, ViewDigest>();
         views.forEach(view -> digests.put(
                 view.name(),

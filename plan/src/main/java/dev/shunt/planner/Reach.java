@@ -162,6 +162,11 @@ final class Reach {
                         .get(view.name())
                         .fields()
                         .equals(view.definition().fields())
+                && live.catalog()
+                        .relations()
+                        .get(view.name())
+                        .index()
+                        .equals(view.definition().index())
                 && checksOf(view).size() == view.hazards().size();
     }
 

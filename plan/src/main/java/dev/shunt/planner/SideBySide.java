@@ -38,7 +38,8 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                         new Catalog.Readable(
                                 readable.fields(),
                                 readable.flows().stream().map(move::flow).toList(),
-                                readable.checks())));
+                                readable.checks(),
+                                readable.index())));
         Set<StoreId> known = live.dataflow().storesById().keySet();
         Stream<Store> added = next.dataflow().stores().stream()
                 .filter(store -> !known.contains(store.id()))

@@ -13,7 +13,11 @@ record Declaration(SourceFile file, Definition definition) {
     }
 
     List<Name> inputs() {
-        return definition instanceof Definition.View view ? view.inputs() : List.of();
+        return switch (definition) {
+            case Definition.View view -> view.inputs();
+            case Definition.Index index -> List.of(index.relation().name());
+            case Definition _ -> List.of();
+        };
     }
 
     String place() {

@@ -2,6 +2,7 @@ package dev.shunt.sql;
 
 import dev.shunt.sql.bind.FromBinder;
 import dev.shunt.sql.bind.Suggestions;
+import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
@@ -79,7 +80,11 @@ final class DependencyOrder {
         if (!byName.containsKey(name)) {
             errors.accept(reader, FromBinder.noSuchRelation(input, Suggestions.hint(name, byName.keySet())));
         }
-        if (entered.contains(name) && !finished.contains(name)) {
+        if (byName.containsKey(name) && byName.get(name).definition() instanceof Definition.Index) {
+            errors.accept(
+                    reader,
+                    new SourceError(input.offset(), SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is an index"));
+        } else if (entered.contains(name) && !finished.contains(name)) {
             String cycle = path.stream()
                     .map(visit -> visit.declaration().name())
                     .dropWhile(member -> !member.equals(name))

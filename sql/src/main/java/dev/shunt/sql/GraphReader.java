@@ -91,12 +91,25 @@ public final class GraphReader {
                                 renamings.addAll(RenamingComments.of(table));
                             });
                 case Definition.View view -> {
-                    ViewContext context = schema.contextOf(view, zone);
+                    ViewContext context = schema.contextOf(declaration, zone);
                     bind(declaration, view, meter.isNew(view.name().text()), context, schema, errors)
                             .ifPresent(bound -> {
                                 bound.reportTo(meter);
                                 views.add(bound.definition());
                                 schema.add(bound.definition());
+                                stillBound.put(context, bound);
+                            });
+                }
+                case Definition.Index index -> {
+                    ViewContext context = schema.contextOf(declaration, zone);
+                    Optional.ofNullable(boundViews.get(context))
+                            .or(() -> schema.fields(index.relation().name().text())
+                                    .flatMap(_ -> errors.attempt(
+                                            declaration,
+                                            () -> new BoundView(new IndexBinder(index, schema, zone).bind(), false))))
+                            .ifPresent(bound -> {
+                                bound.reportTo(meter);
+                                views.add(bound.definition());
                                 stillBound.put(context, bound);
                             });
                 }
@@ -215,9 +228,9 @@ public final class GraphReader {
             fields.put(view.name(), view.fields());
         }
 
-        ViewContext contextOf(Definition.View view, Zone zone) {
+        ViewContext contextOf(Declaration view, Zone zone) {
             return new ViewContext(
-                    view.sql(),
+                    view.definition().sql(),
                     zone,
                     view.inputs().stream()
                             .map(input -> fields.get(input.text()))

@@ -143,6 +143,11 @@ public record Type(Kind kind, int precision, int scale) {
             return this == SMALLINT || this == INT || this == BIGINT;
         }
 
+        /** Whether the bytes of its keys are known to compare as its values do. */
+        public boolean hasOrderedKeys() {
+            return !isArray() && this != JSON && this != JSONB && this != RECORD && this != UNKNOWN;
+        }
+
         public boolean number() {
             return descriptor.category() == Category.NUMBER;
         }

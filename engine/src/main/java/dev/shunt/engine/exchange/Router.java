@@ -2,10 +2,8 @@ package dev.shunt.engine.exchange;
 
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.WeightedBatch;
-import dev.shunt.dataflow.Partitioner;
 import dev.shunt.engine.program.Inlet;
 import dev.shunt.topology.NodeId;
-import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -81,13 +79,7 @@ public final class Router {
     }
 
     private int[] shardsOf(BatchShape shape, WeightedBatch rows) {
-        var shards = new int[rows.size()];
-        var key = new ByteWriter();
-        for (int row = 0; row < shards.length; row++) {
-            shape.order().writeLeading(shape.partitionWidth(), rows, row, key);
-            shards[row] = Partitioner.shardOf(key.array(), key.size(), shardAt.length);
-        }
-        return shards;
+        return shape.shardsOf(rows, shardAt.length);
     }
 
     private static Parcel pack(Inlet inlet, WeightedBatch rows, int[] chosen, int[] shards) {

@@ -23,7 +23,14 @@ final class BoundHomes {
                 new Store.Groups(
                         old.id(), old.keyWidth(), old.partitionWidth(), old.accumulators(), inputs, old.forkOf());
             case Store.Index old ->
-                new Store.Index(old.id(), old.keyWidth(), old.partitionWidth(), old.mostListed(), inputs, old.forkOf());
+                new Store.Index(
+                        old.id(),
+                        old.keyWidth(),
+                        old.partitionWidth(),
+                        old.mostListed(),
+                        old.order(),
+                        inputs,
+                        old.forkOf());
             // Only demand and referrers begin with a home.
             case Store.Ranking _, Store.Check _ -> store;
         };

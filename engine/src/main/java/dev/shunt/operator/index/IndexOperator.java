@@ -1,5 +1,6 @@
 package dev.shunt.operator.index;
 
+import dev.shunt.algebra.IndexOrder;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
@@ -21,6 +22,7 @@ import dev.shunt.operator.StoreRows;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -46,13 +48,23 @@ public final class IndexOperator implements StoreOperator {
 
     public PartShape partOfWidth(int width) {
         int keyWidth = store.keyColumns().size();
+        RowOrder byKey = store.indexOrder().map(IndexOperator::orderOf).orElseGet(() -> RowOrder.byKey(keyWidth));
         var rows = new BatchShape(
-                RowOrder.byKey(keyWidth).thenByRow(width),
+                byKey.thenByRow(width),
                 width,
                 store.partitionWidth(),
                 new Combine.AddWeights(),
-                keyWidth);
+                keyWidth,
+                store.indexOrder().map(IndexOrder::spread).orElse(0));
         return new PartShape(rows, List.of());
+    }
+
+    private static RowOrder orderOf(IndexOrder order) {
+        var parts = new ArrayList<RowOrder.Part>();
+        order.directions()
+                .forEach(direction ->
+                        parts.add(new RowOrder.Key(parts.size(), direction.descending(), direction.nullsFirst())));
+        return new RowOrder(List.copyOf(parts));
     }
 
     @Override

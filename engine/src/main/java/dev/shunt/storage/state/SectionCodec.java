@@ -100,6 +100,7 @@ final class SectionCodec {
         out.writeVarLong(shape.width());
         out.writeVarLong(shape.partitionWidth());
         out.writeVarLong(shape.keyWidth());
+        out.writeVarLong(shape.spread());
         out.writeVarLong(
                 switch (shape.combine()) {
                     case Combine.AddWeights() -> 0;
@@ -121,13 +122,14 @@ final class SectionCodec {
         int width = in.readVarInt();
         int partitionWidth = in.readVarInt();
         int keyWidth = in.readVarInt();
+        int spread = in.readVarInt();
         int code = in.readVarInt();
         Combine combine = switch (code) {
             case 0 -> new Combine.AddWeights();
             case 1 -> new Combine.KeepLatest();
             default -> new Combine.AddTotals(code - 2);
         };
-        return new BatchShape(new RowOrder(List.of(parts)), width, partitionWidth, combine, keyWidth);
+        return new BatchShape(new RowOrder(List.of(parts)), width, partitionWidth, combine, keyWidth, spread);
     }
 
     private static void writeBytes(byte[] bytes, ByteWriter out) {

@@ -2,7 +2,6 @@ package dev.shunt.planner.clock;
 
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
-import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -112,14 +111,10 @@ public final class ClockedGraph {
 
     private ViewDefinition planned(ViewDefinition view) {
         if (view.name().equals(ClockTables.LATEST)) {
-            return with(view, view.query().rewrite(value -> Clock.at(start, value)));
+            return view.with(view.query().rewrite(value -> Clock.at(start, value)));
         }
         return joined.contains(view.name())
-                ? with(view, new ClockJoins(joinedEachSecond.contains(view.name())).rewrite(view.query()))
+                ? view.with(new ClockJoins(joinedEachSecond.contains(view.name())).rewrite(view.query()))
                 : view;
-    }
-
-    private static ViewDefinition with(ViewDefinition view, Relation query) {
-        return new ViewDefinition(view.name(), view.fields(), query, view.sql());
     }
 }

@@ -44,7 +44,7 @@ final class Concessions {
 
     ViewDefinition appliedTo(ViewDefinition view) {
         Relation query = queries.get(view.name());
-        return query == null ? view : new ViewDefinition(view.name(), view.fields(), query, view.sql());
+        return query == null ? view : view.with(query);
     }
 
     /** False if no step is left that changes the view. */

@@ -1,5 +1,6 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.WindowCall;
@@ -162,8 +163,24 @@ public sealed interface Atom extends Identity.Bearer {
         }
     }
 
-    /** The input's rows, stored under {@code storedBy} because writing them out in each reader would grow too large. */
-    record Sealed(Rows input, List<Term> storedBy, Optional<List<Attribute>> key, Identity id) implements Atom {
+    /** The input's rows, stored under {@code storedBy} because writing them out in each reader would grow too large, or in the {@code order} of an index. */
+    record Sealed(
+            Rows input, List<Term> storedBy, Optional<IndexOrder> order, Optional<List<Attribute>> key, Identity id)
+            implements Atom {
+        public static Sealed ordered(Rows input, List<Term> storedBy, IndexOrder order) {
+            Identity id =
+                    Identity.of("ordered").and(input.id()).andInOrder(storedBy).and(order.spread());
+            for (IndexOrder.Direction direction : order.directions()) {
+                id = id.and(direction.descending() ? 1 : 0).and(direction.nullsFirst() ? 1 : 0);
+            }
+            return new Sealed(
+                    input,
+                    storedBy,
+                    Optional.of(order),
+                    Dependencies.keyOf(input).map(Atom::passed),
+                    id);
+        }
+
         public static Sealed of(Rows input, List<Term> columns) {
             Optional<List<Term>> key = Dependencies.keyOf(input);
             List<Term> storedBy = key.orElseGet(() -> columns.stream()
@@ -171,7 +188,7 @@ public sealed interface Atom extends Identity.Bearer {
                     .limit(1)
                     .toList());
             Identity id = Identity.of("sealed").and(input.id()).andInOrder(storedBy);
-            return new Sealed(input, storedBy, key.map(Atom::passed), id);
+            return new Sealed(input, storedBy, Optional.empty(), key.map(Atom::passed), id);
         }
     }
 

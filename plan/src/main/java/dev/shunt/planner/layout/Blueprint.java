@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -302,7 +303,8 @@ public final class Blueprint {
             case Atom.Group group -> List.of(scan(groups(group)));
             case Atom.Union union -> branches(union, columns);
             case Atom.Ranked ranked -> List.of(passing(ranking(ranked)));
-            case Atom.Sealed sealed -> List.of(stored(sealed, columns));
+            case Atom.Sealed sealed ->
+                List.of(sealed.order().isPresent() ? passing(ordered(sealed, columns)) : stored(sealed, columns));
             case Atom.Full full ->
                 inHalves(full, columns)
                         .orElseGet(
@@ -332,10 +334,31 @@ public final class Blueprint {
                 this::keyOf);
     }
 
-    private Tap stored(Atom.Sealed sealed, List<Term> columns) {
-        List<Term> passed = Terms.leaves(columns).stream()
+    private static List<Term> passedFor(List<Term> columns) {
+        return Terms.leaves(columns).stream()
                 .map(leaf -> ((Attribute.Passed) leaf.attribute()).term())
                 .toList();
+    }
+
+    /** Joins are not told of this store, as they could not find its rows. */
+    private RowDesign ordered(Atom.Sealed sealed, List<Term> columns) {
+        return design(sealed.id(), RowDesign.class, () -> {
+            List<Term> key = sealed.storedBy();
+            List<Tap> inputs = taps(sealed.input(), Lists.concatenate(key, passedFor(columns)));
+            var shape = new Store.Index(
+                    placeholder(),
+                    key.size(),
+                    key.size(),
+                    OptionalInt.empty(),
+                    sealed.order(),
+                    List.of(),
+                    Optional.empty());
+            return new RowDesign(sealed.id(), shape, currentView, inputs, key, Optional.empty());
+        });
+    }
+
+    private Tap stored(Atom.Sealed sealed, List<Term> columns) {
+        List<Term> passed = passedFor(columns);
         IndexDesign index = joins.index(new IndexRequest(
                 sealed.input(),
                 sealed.input().innerId(),

@@ -58,7 +58,11 @@ final class ViewNormalizer {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
             inputs.add(ClockTables.LATEST);
         }
-        return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
+        return new NormalView(
+                view,
+                view.index().map(index -> OrderedIndexes.of(block, index)).orElse(block),
+                List.copyOf(hazards),
+                List.copyOf(inputs));
     }
 
     private Relation withGuards(Relation query) {

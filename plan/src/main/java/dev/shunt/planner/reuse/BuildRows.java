@@ -30,7 +30,9 @@ final class BuildRows implements ReuseRule<WantedRows> {
                         .steps()
                         .get(Part.first(wanted.reuse().circuit().store(input))))
                 .anyMatch(step -> step != null && step.method() == Method.BUILD);
-        return wanted.design().shape() instanceof Store.Index && !overBuiltState
+        return wanted.design().shape() instanceof Store.Index index
+                        && index.order().isEmpty()
+                        && !overBuiltState
                 ? wanted.create(Method.INDEX, wanted.design().view())
                 : wanted.build();
     }

@@ -18,7 +18,14 @@ public final class Stores {
             case Store.Groups groups ->
                 new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), inputs, forkOf);
             case Store.Index index ->
-                new Store.Index(id, index.keyWidth(), index.partitionWidth(), index.mostListed(), inputs, forkOf);
+                new Store.Index(
+                        id,
+                        index.keyWidth(),
+                        index.partitionWidth(),
+                        index.mostListed(),
+                        index.order(),
+                        inputs,
+                        forkOf);
             case Store.Ranking ranking ->
                 new Store.Ranking(
                         id,

@@ -249,7 +249,7 @@ final class QueryParser {
         return tokens.accept("order", "by") ? tokens.list(this::ordering) : List.of();
     }
 
-    private Ordering ordering() {
+    Ordering ordering() {
         Expr value = terms.term();
         if (tokens.sees("using")) {
             throw SourceError.unsupported(tokens.offset(), "ORDER BY with USING");

@@ -2,6 +2,7 @@ package dev.shunt.sql.syntax;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** What a graph's file may hold. */
 public sealed interface Definition {
@@ -24,6 +25,18 @@ public sealed interface Definition {
     /** {@code inputs} holds each mention of a table or view, and {@code functions} each call. */
     record View(
             Name name, List<Name> columns, Query query, List<Name> inputs, List<Name> functions, String sql, int offset)
+            implements Definition {}
+
+    /** Its name is in the schema of its relation. */
+    record Index(
+            Name name,
+            From.Table relation,
+            List<Ordering> key,
+            List<Name> included,
+            OptionalInt spread,
+            Optional<Expr> predicate,
+            String sql,
+            int offset)
             implements Definition {}
 
     /** {@code SET TIME ZONE}, which holds for the whole graph. Its name is always {@link #NAME}. */
