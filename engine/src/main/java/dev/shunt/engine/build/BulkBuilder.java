@@ -32,6 +32,7 @@ public final class BulkBuilder {
     final ShuffleMemory memory;
     final ScanCounts counts = new ScanCounts();
     final WorkContext sharedByScans;
+    final ScanAdmission admission;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
 
@@ -65,7 +66,8 @@ public final class BulkBuilder {
         long bytes = lent.limit().bytes();
         // So that an epoch always finds its own share of the node's pool.
         this.resources = lent.drawingOn(lent.pool().child("a node's backfills", bytes));
-        this.sharedByScans = resources.pool().child("what scans keep at hand", bytes / 4);
+        this.sharedByScans = resources.pool().child("what scans keep at hand", bytes / 2);
+        this.admission = new ScanAdmission(bytes / 5 * 2);
         this.leaders = List.copyOf(leaders);
         this.peers = new TreeSet<>(leaders);
         this.peers.remove(self);

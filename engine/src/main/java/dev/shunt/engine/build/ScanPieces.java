@@ -20,6 +20,9 @@ final class ScanPieces {
     private final WorkContext shared;
     private final Deque<Piece> pieces = new ArrayDeque<>();
     private final AtomicInteger tasks = new AtomicInteger();
+    private final ScanAdmission admission;
+    private final long expectedBytes;
+    private volatile boolean admitted;
     private PassRows rows;
 
     ScanPieces(ScanPlan plan, int shard, ShardSnapshot snapshot, ScanPoint start, BulkBuilder builder) {
@@ -28,11 +31,23 @@ final class ScanPieces {
         this.snapshot = snapshot;
         resources = builder.resources;
         shared = builder.sharedByScans.child("a backfill's scan", Long.MAX_VALUE);
+        admission = builder.admission;
+        expectedBytes = plan.source.bytesOfCopies(snapshot.now());
         resumes = start.position() == null || start.position().length > 0;
         if (start.position() != null) {
             pieces.add(
                     new Piece(resumes ? PositionRange.ALL.from(start.position()) : PositionRange.ALL, Long.MAX_VALUE));
         }
+    }
+
+    /** Whether its pieces may run. For one thread at a time. */
+    boolean tryAdmit() {
+        admitted = admitted || admission.tryAdmit(migration(), expectedBytes);
+        return admitted;
+    }
+
+    private int migration() {
+        return plan.backfills.getFirst().migration;
     }
 
     /** The next piece, of about so many rows. Null if an earlier generation has left none. */
@@ -75,6 +90,9 @@ final class ScanPieces {
     void release() {
         if (tasks.decrementAndGet() == 0) {
             shared.close();
+            if (admitted) {
+                admission.leave(migration(), expectedBytes);
+            }
         }
     }
 }

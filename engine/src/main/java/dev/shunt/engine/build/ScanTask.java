@@ -74,7 +74,7 @@ final class ScanTask implements BuildTask {
 
     @Override
     public boolean claimStep() {
-        return allowance.get() > 0 && builder.memory.allowsScans();
+        return allowance.get() > 0 && builder.memory.allowsScans() && scan.tryAdmit();
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.shunt.operator.Operators;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.group.FedValues;
+import dev.shunt.trace.Run;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
@@ -18,6 +19,8 @@ import java.util.Map;
 
 /** Some columns of a source, compiled for reading them from any snapshot of its stores. */
 final class ScannedSource {
+    private static final long BYTES_OF_A_LOADED_KEY = 7;
+
     final Source source;
     final BitSet columns;
     final Map<StoreId, StoreNode> stores = new LinkedHashMap<>();
@@ -41,6 +44,28 @@ final class ScannedSource {
     /** Those that it reads of a store, besides the key. */
     BitSet columnsOf(StoreId store) {
         return isJoin() ? operator.columnsOf(store) : columns;
+    }
+
+    /** About what its copies take once they are loaded. */
+    long bytesOfCopies(Map<StoreId, Map<String, Trace>> states) {
+        if (!(source instanceof Source.LookedUp lookedUp)) {
+            return 0;
+        }
+        long bytes = 0;
+        for (Source.Lookup lookup : lookedUp.lookups()) {
+            if (lookup.referrers().isPresent()) {
+                StoreId copy = lookup.side().store();
+                for (Trace part : states.get(copy).values()) {
+                    long stored = part.runs().stream().mapToLong(Run::bytes).sum();
+                    bytes += BYTES_OF_A_LOADED_KEY * part.storedRows()
+                            + 2
+                                    * stored
+                                    * columnsOf(copy).cardinality()
+                                    / part.shape().width();
+                }
+            }
+        }
+        return bytes;
     }
 
     StoreRows rows(Map<StoreId, Map<String, Trace>> states, WorkContext shared) {

@@ -1,6 +1,7 @@
 package dev.shunt.operator.join;
 
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 
@@ -8,7 +9,10 @@ import dev.shunt.value.vector.Vectors;
 final class FoundRows {
     static final FoundRows NONE = new FoundRows(WeightedBatch.EMPTY, null);
 
-    private final WeightedBatch rows;
+    /** It is given null for all rows in their order. */
+    private final Batch.Source columns;
+
+    private final int size;
     private final int[] rowOfFact;
 
     /** Null if every fact has a row. */
@@ -16,7 +20,17 @@ final class FoundRows {
 
     /** @param rowOfFact for each fact the index of its row, or -1. It takes the array over. Null if the rows are the facts */
     FoundRows(WeightedBatch rows, int[] rowOfFact) {
-        this.rows = rows;
+        this(
+                (column, wanted, count) ->
+                        wanted == null ? rows.columns()[column] : rows.columns()[column].select(wanted, count),
+                rows.size(),
+                rowOfFact);
+    }
+
+    /** The same among so many rows that are not a batch. */
+    FoundRows(Batch.Source columns, int size, int[] rowOfFact) {
+        this.columns = columns;
+        this.size = size;
         this.rowOfFact = rowOfFact;
         int signs = 0;
         for (int fact = 0; rowOfFact != null && fact < rowOfFact.length; fact++) {
@@ -32,22 +46,22 @@ final class FoundRows {
     }
 
     Vector column(int column, int facts) {
-        if (rows.size() == 0) {
+        if (size == 0) {
             return JoinSide.NULLS;
         }
-        Vector values = rowOfFact == null ? rows.columns()[column] : rows.columns()[column].select(rowOfFact, facts);
+        Vector values = columns.read(column, rowOfFact, facts);
         return missing == null ? values : Vectors.nullWhere(missing, values, facts);
     }
 
     /** For the first {@code count} of these facts. */
     FoundRows select(int[] facts, int count) {
-        if (rows.size() == 0) {
+        if (size == 0) {
             return this;
         }
-        int[] selected = KeyedRows.select(rowOfFact == null ? Vectors.ascending(rows.size()) : rowOfFact, facts, count);
+        int[] selected = KeyedRows.select(rowOfFact == null ? Vectors.ascending(size) : rowOfFact, facts, count);
         for (int index = 0; missing != null && index < count; index++) {
             selected[index] -= missing[facts[index]] ? 1 : 0;
         }
-        return new FoundRows(rows, selected);
+        return new FoundRows(columns, size, selected);
     }
 }

@@ -5,13 +5,19 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.NarrowColumn;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Copies that are probed so often that they are worth holding in memory, where a probe costs a tenth or less. It needs no sizes: each
@@ -26,25 +32,36 @@ final class LoadedCopies {
     /** Some fifty scans of that much would fill what all of a node's queries may hold. */
     private static final long BYTES_OF_A_CURSOR = Runtime.getRuntime().maxMemory() / 256;
 
+    /** Some tens of milliseconds' work, between which a scan can be stopped. */
+    private static final int MOST_ROWS_AT_ONCE = 1 << 20;
+
+    private static final int LEAST_BYTES_OF_A_ROW = 4;
+
+    /** Longer columns would not fit into arrays. */
+    private static final int MOST_ROWS = 1 << 27;
+
     private final Map<LookupSide, Copy> copies = new ConcurrentHashMap<>();
     private final WorkContext memory;
-    private final int freeBatches;
-    private final int rowsForAProbe;
+
+    /** How many facts will ask, or 0 if that is not known. */
+    private final long allFacts;
+
+    private final AtomicLong factsSoFar = new AtomicLong();
 
     /** @param memory holds the copies until it is closed. One that does not fit stays where it is */
     LoadedCopies(WorkContext memory) {
-        this(memory, FREE_BATCHES, ROWS_LOADED_FOR_A_PROBE);
+        this(memory, 0);
     }
 
-    private LoadedCopies(WorkContext memory, int freeBatches, int rowsForAProbe) {
+    /** For a scan that will go on to the last of so many facts. A copy is loaded at once if the first of them show that it will pay. */
+    LoadedCopies(WorkContext memory, long allFacts) {
         this.memory = memory;
-        this.freeBatches = freeBatches;
-        this.rowsForAProbe = rowsForAProbe;
+        this.allFacts = allFacts;
     }
 
-    /** For a scan that will go on to the last fact. It starts to load at once, and takes larger parts. */
-    static LoadedCopies ofWholeScan(WorkContext memory) {
-        return new LoadedCopies(memory, 0, 4 * ROWS_LOADED_FOR_A_PROBE);
+    /** So many more facts have been read, whether or not they get as far as any lookup. */
+    void countFacts(int facts) {
+        factsSoFar.addAndGet(facts);
     }
 
     /** A context for the copies of one cursor, which leaves the rest of the work's memory to what cannot do without. */
@@ -60,19 +77,27 @@ final class LoadedCopies {
             copy.busy.set(!copy.loadFor(asked.size));
         }
         Loaded loaded = copy.loaded;
-        return loaded == null ? null : new FoundRows(loaded.rows, loaded.keys.find(asked.values, asked.size));
+        return loaded == null
+                ? null
+                : new FoundRows(loaded.columns, loaded.size, loaded.keys.find(asked.values, asked.size));
     }
 
-    private record Loaded(WeightedBatch rows, KeyDirectory keys) {}
+    private record Loaded(Batch.Source columns, int size, KeyDirectory keys) {}
 
     private final class Copy {
         private final AtomicBoolean busy = new AtomicBoolean();
         private final JoinSide side;
         private final StoreRows stored;
-        private final List<WeightedBatch> pieces = new ArrayList<>();
+
         private volatile Loaded loaded;
         private WorkContext loading;
+        private WorkContext.Reservation held;
         private SideCursor cursor;
+
+        /** Null for the home, and for columns that are not wanted. */
+        private NarrowColumn[] columns;
+
+        private int size;
         private long probes;
 
         Copy(JoinSide side, StoreRows stored) {
@@ -83,18 +108,25 @@ final class LoadedCopies {
         /** Returns false if the copy does not fit. */
         boolean loadFor(int facts) {
             probes += facts;
-            if (probes <= (long) freeBatches * memory.sizes().batchRows()) {
+            if (allFacts == 0 && probes <= (long) FREE_BATCHES * memory.sizes().batchRows()) {
                 return true;
             }
+            if (stored.storedRows() > MOST_ROWS) {
+                return false;
+            }
+            double expectedProbes = (double) probes * allFacts / Math.max(1, factsSoFar.get());
             try {
-                load((long) rowsForAProbe * facts);
+                load(
+                        expectedProbes * ROWS_LOADED_FOR_A_PROBE > stored.storedRows()
+                                ? MOST_ROWS_AT_ONCE
+                                : (long) ROWS_LOADED_FOR_A_PROBE * facts);
                 return true;
             } catch (WorkFailure.OutOfMemory | SqlException refusal) {
                 // A query's memory is refused with an error for its client.
                 if (refusal instanceof SqlException other && other.state() != SqlState.OUT_OF_MEMORY) {
                     throw other;
                 }
-                pieces.clear();
+                columns = null;
                 cursor = null;
                 loading.close();
                 return false;
@@ -104,10 +136,9 @@ final class LoadedCopies {
         private void load(long rows) {
             if (loading == null) {
                 loading = memory.child(memory.toString(), Long.MAX_VALUE);
+                held = loading.newReservation();
                 // One that is certain not to fit is not begun.
-                try (WorkContext.Reservation trial = loading.newReservation()) {
-                    trial.resize(KeyDirectory.bytesOf(stored.storedRows()));
-                }
+                held.resize(LEAST_BYTES_OF_A_ROW * stored.storedRows());
                 cursor = SideCursor.of(side, stored, List.of(PositionRange.ALL), loading);
             }
             for (long read = 0;
@@ -119,21 +150,53 @@ final class LoadedCopies {
                     return;
                 }
                 if (piece.size() > 0) {
-                    // Once as a piece, and once more in the whole.
-                    loading.newReservation().resize(2 * piece.rows().heapBytes() + KeyDirectory.bytesOf(piece.size()));
-                    pieces.add(piece.rows());
+                    add(piece.rows());
                 }
             }
         }
 
+        private void add(WeightedBatch rows) {
+            if (columns == null) {
+                columns = new NarrowColumn[rows.columns().length];
+                for (int column = 1; column < columns.length; column++) {
+                    columns[column] =
+                            rows.columns()[column] == null ? null : new NarrowColumn((int) stored.storedRows());
+                }
+            }
+            long bytes = bytesOfColumns();
+            for (int column = 1; column < columns.length; column++) {
+                if (columns[column] != null) {
+                    bytes -= columns[column].heapBytes();
+                    columns[column].add(rows.columns()[column], rows.size());
+                    bytes += columns[column].heapBytes();
+                    held.resize(bytes);
+                }
+            }
+            size += rows.size();
+        }
+
+        private long bytesOfColumns() {
+            long bytes = 0;
+            for (NarrowColumn column : columns) {
+                bytes += column == null ? 0 : column.heapBytes();
+            }
+            return bytes;
+        }
+
         private void finish() {
-            WeightedBatch rows = Coalescing.concatenate(pieces);
-            var whole = new Loaded(rows, KeyDirectory.ofCopy(rows.columns(), side.keyWidth, rows.size()));
-            pieces.clear();
             cursor = null;
-            loading.close();
-            memory.newReservation().resize(rows.heapBytes() + KeyDirectory.bytesOf(rows.size()));
-            loaded = whole;
+            columns = columns == null ? new NarrowColumn[0] : columns;
+            Arrays.stream(columns).filter(Objects::nonNull).forEach(NarrowColumn::finish);
+            var keys = new KeyDirectory(this::keys, size);
+            held.resize(bytesOfColumns() + keys.heapBytes());
+            loaded = new Loaded((column, rows, count) -> columns[column].select(rows, count), size, keys);
+        }
+
+        private Vector[] keys() {
+            int[] all = Vectors.ascending(size);
+            return Arrays.stream(columns, 1, side.keyWidth)
+                    .map(column -> column.select(all, size))
+                    .toArray(Vector[]::new);
         }
     }
 }

@@ -39,9 +39,12 @@ final class LookedUpRows implements StoreRows {
         LoadedCopies copies = shared == null ? new LoadedCopies(LoadedCopies.shareOf(reading)) : shared;
         var finder = new StoredFinder(stores::get, copies, true, reading);
         var portions = new Portions(reading);
-        BatchCursor rows = SideCursor.of(plan.facts, facts, ranges, reading)
-                .flatMap(batch -> portions.map(
-                        plan.start(batch.rows(), keyWidth), (some, bounded) -> plan.complete(some, finder, bounded)));
+        SideCursor cursor = SideCursor.of(plan.facts, facts, ranges, reading);
+        BatchCursor rows = cursor.flatMap(batch -> {
+            copies.countFacts(cursor.lastStored().size());
+            return portions.map(
+                    plan.start(batch.rows(), keyWidth), (some, bounded) -> plan.complete(some, finder, bounded));
+        });
         return new Stages().then(() -> rows).thenRun(reading::close);
     }
 

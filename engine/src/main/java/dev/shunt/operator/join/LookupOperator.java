@@ -59,7 +59,8 @@ public final class LookupOperator implements SourceOperator {
 
     @Override
     public StoreRows rows(Function<StoreId, StoreRows> all, WorkContext shared) {
-        return new LookedUpRows(plan, all, LoadedCopies.ofWholeScan(shared));
+        return new LookedUpRows(
+                plan, all, new LoadedCopies(shared, all.apply(plan.facts.store).storedRows()));
     }
 
     @Override

@@ -7,6 +7,10 @@ import java.util.Objects;
 final class Dictionary {
     static final int SAMPLED_ROWS = 48;
     static final int GOLDEN_RATIO = 0x9E3779B9;
+
+    /** Beyond the value itself. */
+    static final int BYTES_OF_AN_ENTRY = 24;
+
     private static final Object[] NONE = {};
 
     /** It may be another vector's array. That is full, and so is copied before it is added to. */
@@ -163,6 +167,11 @@ final class Dictionary {
             codes[row - from] = code;
         }
         return codes;
+    }
+
+    /** Spares {@link #values} its copy. */
+    void trim() {
+        values = values();
     }
 
     Object[] values() {

@@ -75,18 +75,7 @@ public sealed interface Vector permits Vector.Longs, Vector.Decimals, Vector.Cod
             for (int index = 0; index < count; index++) {
                 selected[index] = values[rows[index]];
             }
-            return new Longs(form, selected, nulls == null ? null : selectNulls(rows, count));
-        }
-
-        /** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
-        private boolean[] selectNulls(int[] rows, int count) {
-            var selected = new boolean[count];
-            boolean any = false;
-            for (int index = 0; index < count; index++) {
-                selected[index] = nulls[rows[index]];
-                any |= selected[index];
-            }
-            return any ? selected : null;
+            return new Longs(form, selected, Vectors.selectNulls(nulls, rows, count));
         }
     }
 

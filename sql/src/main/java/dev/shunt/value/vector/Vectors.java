@@ -110,6 +110,20 @@ public final class Vectors {
         };
     }
 
+    /** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
+    static boolean[] selectNulls(boolean[] nulls, int[] rows, int count) {
+        if (nulls == null) {
+            return null;
+        }
+        var selected = new boolean[count];
+        boolean any = false;
+        for (int index = 0; index < count; index++) {
+            selected[index] = nulls[rows[index]];
+            any |= selected[index];
+        }
+        return any ? selected : null;
+    }
+
     /** The values from one row up to another. */
     public static Vector slice(Vector vector, int from, int until) {
         return switch (vector) {
