@@ -252,6 +252,7 @@ public final class Admissions {
         PlannedChange planned;
         try {
             planned = requests.plan(journal, request, nowMillis);
+            LOG.debug("planned in {} ms", term.loop().wallMillis() - nowMillis);
         } catch (SqlException badInput) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
         } catch (Refusal refusal) {

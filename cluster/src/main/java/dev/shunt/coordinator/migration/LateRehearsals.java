@@ -9,6 +9,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.rehearsal.RehearsingPlanner.Verdict;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class LateRehearsals {
     /** For a plan that has yet to be estimated and logged. Safe from any thread. */
     void startAhead(GraphVersion live, Plan plan) {
         headStart.set(Optional.of(
-                new HeadStart(plan, term.inBackground(() -> RehearsingPlanner.judge(planner, live, plan)))));
+                new HeadStart(plan, term.inBackground(() -> judge(live, plan)))));
     }
 
     /** The views that its rehearsal did not compare. Empty until it has passed one. */
@@ -77,7 +78,7 @@ public final class LateRehearsals {
                         .filter(started -> started.plan.equals(running.plan()))
                         .map(HeadStart::verdict)
                         .orElseGet(() -> term.inBackground(
-                                () -> RehearsingPlanner.judge(planner, journal.live(), rebased(running, journal)))),
+                                () -> judge(journal.live(), rebased(running, journal)))),
                 verdict -> {
                     verdicts.put(plan, verdict);
                     underWay.remove(plan);
@@ -91,6 +92,13 @@ public final class LateRehearsals {
                                     "it could not be rehearsed: " + failure,
                                     term.loop().wallMillis()));
                 });
+    }
+
+    private Verdict judge(GraphVersion live, Plan plan) {
+        Duration start = term.loop().now();
+        Verdict verdict = RehearsingPlanner.judge(planner, live, plan);
+        LOG.debug("rehearsed in {} ms", term.loop().since(start).toMillis());
+        return verdict;
     }
 
     /** Another version may have gone live since it was planned. */
