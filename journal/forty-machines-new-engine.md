@@ -6,3 +6,34 @@ With lookups and run files, does work spread evenly over forty machines, and wha
 One machine cannot say. With 160 shards on it, the fullest shard had 1.08 times the median's index values, but it holds only some 100M rows, and its nodes
 share cores, disk and a loopback link. That hid the skew, the slow loads and the false alarms of `3e0d3305`. The run to compare with had a billion rows of `parcels`
 on forty machines of 4 cores, and costs that grow with the square of the nodes show only at that size. So this run takes the same forty, and one for the client.
+
+## The first run
+Commit `ab716cda`, once. The machines had 16 GB each, in three zones, with `--shards 160 --memory 12g`, TLS and three replicas. They were 2 ms apart, behind tunnels
+that took an eighth of their processor time. Their speeds differ by up to a factor of two, and three lost 20-40% of their time to neighbours. Eight ran a profiler for some or all of the time.
+Twenty of them also ran the loaders.
+
+| `parcels`, a billion rows, 60,000 changes/s asked | `3e0d3305` | `ab716cda` |
+|---|--:|--:|
+| Load, rows/s | 1.8M | 8.4M |
+| First build, s | refused; 356 in five steps | 171 |
+| Change 04, s | 194 | 7.4 |
+| 05 | 127 | 67.7 |
+| 06 | 171 | 47.2 |
+| 08 | over 158 | 19.8 |
+| 11 | not reached | 109.8 |
+| All 12 | | 302 |
+| Changes/s held during them | 22,000 | 32,600; 600 in the worst 10 s |
+| Worst lag, s | not reported | **11.4** |
+| Returns to a checkpoint, with no fault injected | 13 in 17 minutes | 16 in 12 minutes |
+| Disk, median and fullest node, after the first build, GB | 6.3, 11 | 3.6, about 4 |
+
+The totals and 738 invariants were right, and no read failed. `verify --sample 0.1%` was stopped after 100 s, before it had ended.
+
+**Data spreads evenly, and time does not.** These were the bottlenecks, worst first.
+
+1. **The limit on an epoch's size spiralled down.** An epoch took 300-600 ms whether it had 10,000 writes or 70,000, as each level waits for the slowest of forty. After one long epoch
+   the next ones were cut to 10,000 writes, and took ten seconds to grow back, on machines that were 30% busy.
+2. **Each stage waited for the slowest machine.** For about half of a large change the median machine was 25-35% busy, and one or two were at 97%.
+3. **Lookups were 70% of a backfill.** With 160 shards, a shard's copy of `orders` is nearly as large as its facts. The copies no longer fitted the memory for loading them, so each fact was probed.
+4. **Estimating took 5-9 s** for each of the three large changes.
+5. **Noisy machines flapped** between slow and well, and each turn cost a return to a checkpoint.
