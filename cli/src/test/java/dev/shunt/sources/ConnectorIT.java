@@ -87,10 +87,15 @@ class ConnectorIT {
         // The converter has written the column's default in place of NULL.
         rig.awaitRows("TABLE defaults", "1 5");
         assertThat(rig.cluster.shunt("status").out()).contains("follows only its topics");
+
+        connect.connect(connector, origin, Map.of());
+        run(named, "apply", "--yes");
+        rig.await("source", State.STOPPED, "is from before the connector had the settings");
     }
 
     @Test
-    void aSourceWaitsForItsConnectorFallsBehindWithoutItAndStopsWhenThatIsChanged() throws IOException {
+    void aSourceWaitsForItsConnectorFallsBehindWithoutItAndStopsFromALapseOfItsSettingsUntilANewSnapshot()
+            throws IOException {
         connector = "late";
         origin.execute("INSERT INTO late VALUES (1, 1)");
         assertThat(run("connector = \"%s\"".formatted(connect.addressOf(connector)), "apply", "--yes")
@@ -109,6 +114,19 @@ class ConnectorIT {
 
         connect.connect(connector, origin, Map.of("skipped.operations", "t"));
         rig.await("source", State.STOPPED, "set skipped.operations=none.");
+
+        connect.resume(connector);
+        origin.execute("TRUNCATE late; INSERT INTO late VALUES (2, 2)");
+        eventually(() -> assertThat(broker.keys("late.public.late")).hasSize(2));
+        connect.connect(connector, origin, Map.of());
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "the connector lacked settings at");
+        rig.awaitRows("TABLE late", "1 1");
+
+        connect.takeAnotherSnapshot(connector, origin, "");
+        eventually(() -> assertThat(broker.keys("late.public.late")).hasSizeGreaterThan(2));
+        rig.admin.resetSource("source");
+        rig.awaitSame(origin, "TABLE late");
     }
 
     @Test

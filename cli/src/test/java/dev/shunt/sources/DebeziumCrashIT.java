@@ -58,7 +58,7 @@ class DebeziumCrashIT {
                             "topic.creation.default.partitions", "3",
                             "topic.creation.default.replication.factor", "1",
                             "topic.creation.groups", "ends",
-                            "topic.creation.ends.include", ".*transaction,.*transfers",
+                            "topic.creation.ends.include", ".*transaction,notifications,.*transfers",
                             "topic.creation.ends.partitions", "1"));
             var source = Map.of("bank", connect.source("bank", Optional.empty(), "checking", "savings", "transfers"));
             rig.declare(source);

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import dev.shunt.testing.Repeater;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,10 @@ class DebeziumIT {
             CREATE TABLE emptied (id INT PRIMARY KEY);
             CREATE TABLE refreshed (id INT PRIMARY KEY, n INT);
             CREATE TABLE unused (id INT PRIMARY KEY);
+            CREATE TABLE latecomer (id INT PRIMARY KEY);
+            CREATE TABLE debit (id INT PRIMARY KEY, n INT);
+            CREATE TABLE credit (id INT PRIMARY KEY, n INT);
+            CREATE TABLE entries (n INT);
             """;
 
     @TempDir
@@ -99,7 +106,7 @@ class DebeziumIT {
                         "topic.creation.default.partitions", "3",
                         "topic.creation.default.replication.factor", "1",
                         "topic.creation.groups", "ends",
-                        "topic.creation.ends.include", ".*transaction",
+                        "topic.creation.ends.include", ".*transaction,notifications",
                         "topic.creation.ends.partitions", "1"),
                 "documents");
         rig.awaitSame(origin, "TABLE documents ORDER BY 1");
@@ -153,21 +160,11 @@ class DebeziumIT {
         rig.await(name, State.STREAMING, "");
         assertThat(rig.query("SELECT count(*) FROM stock")).containsExactly(List.of("20000"));
 
-        connect.stop(name);
-        connect.forgetOffsets(name);
-        eventually(() -> assertThat(origin.slots("active")).containsExactly(List.of("f")));
-        origin.slots("pg_drop_replication_slot(slot_name)");
-        origin.execute("DELETE FROM stock WHERE id > 2; DELETE FROM emptied");
-        connect.resume(name);
+        connect.takeAnotherSnapshot(name, origin, "DELETE FROM stock WHERE id > 2; DELETE FROM emptied");
         rig.awaitRows("SELECT count(*) FROM stock", "2");
         assertThat(rig.query("TABLE emptied")).isEmpty();
 
-        connect.stop(name);
-        connect.forgetOffsets(name);
-        eventually(() -> assertThat(origin.slots("active")).containsExactly(List.of("f")));
-        origin.slots("pg_drop_replication_slot(slot_name)");
-        origin.execute("DELETE FROM stock; CREATE TABLE unfollowed AS SELECT 1 AS id");
-        connect.resume(name);
+        connect.takeAnotherSnapshot(name, origin, "DELETE FROM stock");
         rig.await(name, State.STOPPED, "has no row of any of the source's tables");
         assertThat(rig.query("TABLE stock")).hasSize(2);
     }
@@ -194,11 +191,92 @@ class DebeziumIT {
 
     @Test
     void aTableThatHasNoTopicYetIsEmpty() {
-        origin.execute("CREATE TABLE unused (id INT PRIMARY KEY); CREATE TABLE other AS SELECT 1 AS id");
+        origin.execute("CREATE TABLE unused (id INT PRIMARY KEY)");
         follow(Map.of(), "unused");
         rig.await("source", State.STREAMING, "no topic yet: " + name + ".public.unused");
+        assertThat(rig.status("source").detail()).contains("sees no DROP TABLE or rewrite");
         origin.execute("INSERT INTO unused VALUES (1)");
         rig.awaitRows("TABLE unused", "1");
+    }
+
+    @Test
+    void aTableThatTheConnectorCapturesOnlyLaterStopsTheSourceUntilThereIsASnapshotOfIt() {
+        origin.execute("""
+                CREATE TABLE other AS SELECT 1 AS id;
+                CREATE TABLE latecomer (id INT PRIMARY KEY); INSERT INTO latecomer VALUES (1)""");
+        connect.connect(name, origin, Map.of("table.include.list", "public.other"));
+        connect.awaitStreaming(name, origin);
+        eventually(() -> assertThat(broker.keys(name + ".transaction")).isNotEmpty());
+        follow(Map.of(), "latecomer");
+        origin.execute("INSERT INTO latecomer VALUES (2)");
+        rig.await("source", State.STOPPED, "no complete snapshot of " + name + ".public.latecomer");
+        assertThat(rig.query("TABLE latecomer")).isEmpty();
+
+        connect.takeAnotherSnapshot(name, origin, "");
+        connect.awaitStreaming(name, origin);
+        eventually(() -> assertThat(broker.keys(name + ".public.latecomer")).hasSizeGreaterThan(1));
+        rig.admin.resetSource("source");
+        rig.awaitSame(origin, "TABLE latecomer ORDER BY 1");
+    }
+
+    @Test
+    void aSnapshotOnASlotThatExistsLandsOnlyWithTheTransactionsThatItOverlaps() throws Exception {
+        String total = "SELECT (SELECT sum(n) FROM debit) + (SELECT sum(n) FROM credit)";
+        origin.execute("""
+                CREATE TABLE debit (id INT PRIMARY KEY, n INT); INSERT INTO debit VALUES (1, 0);
+                CREATE TABLE credit (id INT PRIMARY KEY, n INT); INSERT INTO credit VALUES (1, 0)""");
+        followWithAGate("public.debit,public.gate,public.credit", "debit", "credit");
+        rig.awaitRows(total, "0");
+
+        try (Connection reader = rig.cluster.connect(0);
+                var _ = new Repeater(
+                        _ -> assertThat(Postgres.query(reader, total)).containsExactly(List.of("0")))) {
+            snapshotOnTheSameSlot("""
+                    DO $$ BEGIN FOR i IN 1..2000 LOOP
+                        UPDATE debit SET n = n - 1; UPDATE credit SET n = n + 1; COMMIT;
+                    END LOOP; END $$""");
+            rig.awaitSame(origin, "TABLE debit");
+        }
+    }
+
+    @Test
+    void andStopsTheSourceIfATableWithoutAKeyCouldHaveARowTwice() throws Exception {
+        origin.execute("CREATE TABLE entries AS SELECT 1 AS n");
+        followWithAGate("public.gate,public.entries", "entries");
+        rig.awaitRows("TABLE entries", "1");
+
+        snapshotOnTheSameSlot("INSERT INTO entries VALUES (2)");
+
+        rig.await("source", State.STOPPED, "was inserted during the snapshot, which has one just like it");
+        rig.awaitRows("TABLE entries", "1");
+    }
+
+    /** A snapshot reads the tables in this order, and can be held up at the table gate. */
+    private void followWithAGate(String order, String... tables) {
+        origin.execute("CREATE TABLE gate AS SELECT 1 AS id");
+        follow(
+                Map.of(
+                        "table.include.list", order,
+                        "max.batch.size", "100",
+                        "poll.interval.ms", "10",
+                        "snapshot.select.statement.overrides", "public.gate",
+                        "snapshot.select.statement.overrides.public.gate",
+                                "SELECT id FROM gate, pg_advisory_xact_lock(1)"),
+                tables);
+    }
+
+    private void snapshotOnTheSameSlot(String atTheGate) throws SQLException {
+        connect.stop(name);
+        connect.forgetOffsets(name);
+        try (Connection keeper = origin.connect()) {
+            Postgres.execute(keeper, "SELECT pg_advisory_lock(1)");
+            connect.resume(name);
+            eventually(() -> assertThat(
+                            origin.query(
+                                    "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'"))
+                    .isNotEmpty());
+            origin.execute(atTheGate);
+        }
     }
 
     private void follow(Map<String, String> settings, String... tables) {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The orders in which Debezium's records can arrive, and which a real connector cannot be made to show. They are written by hand, in
@@ -51,6 +50,9 @@ class DebeziumOrderIT {
     private final Map<String, String> headers = new HashMap<>();
     private long clock = System.currentTimeMillis();
     private boolean awaitsEachRecord = true;
+    private int lastSnapshot;
+    /** By table, the rows of that snapshot so far. */
+    private final Map<String, Integer> counts = new HashMap<>();
 
     @BeforeAll
     static void start() throws IOException {
@@ -78,6 +80,8 @@ class DebeziumOrderIT {
         settings.put("connector.class", "io.debezium.connector.postgresql.PostgresConnector");
         settings.put("plugin.name", "pgoutput");
         settings.put("topic.prefix", name);
+        settings.put("notification.sink.topic.name", name + ".notifications");
+        broker.createTopic(name + ".notifications", 1);
         broker.createTopic(name + ".transaction", 1);
         broker.createTopic(topic("a"), 2);
         broker.createTopic(topic("b"), 1);
@@ -200,27 +204,41 @@ class DebeziumOrderIT {
         rig.await("source", State.STOPPED, "started again within transaction 4");
         assertThat(rows()).containsExactly("a 1 old", "a 2 x", "b 1 x", "b 2 x");
 
-        restartConnector();
         snapshot(2, "b", 5, "last");
         rig.admin.resetSource("source");
         awaitRows("b 5 old");
     }
 
     @Test
-    void soItDoesIfThatTransactionThenEndsEmptyThoughTheSourceHasRestarted() throws Exception {
+    void soItDoesIfTheRestIsInTablesThatItDoesNotFollow() throws Exception {
         followAfterASnapshot();
         end(1);
         begin(2);
         restartConnector();
+        end(2, "unfollowed", 1);
+        rig.await("source", State.STOPPED, "started again within transaction 2");
+    }
+
+    @Test
+    void soItDoesIfThatTransactionThenEndsEmptyThoughTheNotificationIsLateAndTheSourceHasRestarted() throws Exception {
+        followAfterASnapshot();
+        end(1);
+        begin(2);
+        beginRun();
+        long restart = clock;
         end(2);
         begin(3);
         end(3);
-        send("b", 0, 9, null);
+        rig.declare(Map.of());
+        follow("a", "b");
+        rig.await("source", State.STREAMING, "");
         eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
         rig.declare(Map.of());
         follow("a", "b");
         change(4, 1, "b", 0, "u", 1, "x");
         end(4, "b", 1);
+        rig.await("source", State.STREAMING, "waits for the connector's notification");
+        announce("SKIPPED", restart, Map.of());
         rig.await("source", State.STOPPED, "started again within transaction 2");
         assertThat(rows()).containsExactly("a 1 old", "b 1 old");
     }
@@ -296,7 +314,7 @@ class DebeziumOrderIT {
         snapshot(2, "a", 3, "true");
         snapshot(3, "a", 3, "first");
         snapshot(3, "a", 4, "last_in_data_collection");
-        rig.await("source", State.COPYING, "the last row of the connector's snapshot");
+        rig.await("source", State.COPYING, "the end of the connector's snapshot");
         assertThat(rows()).containsExactly("a 1 old", "b 1 x");
 
         broker.createTopic(topic("unfollowed"), 1);
@@ -320,12 +338,44 @@ class DebeziumOrderIT {
     }
 
     @Test
-    void aSnapshotOnlyUpsertsIntoATableForWhichItIsFiltered() throws Exception {
-        settings.put("snapshot.select.statement.overrides", "public.b");
+    void aSnapshotThatLeavesOutATableStopsTheSource() throws Exception {
+        followAfterASnapshot();
+        beginSnapshot(2);
+        counts.remove("b");
+        snapshot(2, "a", 2, "last");
+        rig.await("source", State.STOPPED, "no complete snapshot of " + topic("b"));
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+    }
+
+    @Test
+    void soDoesOneThatTheConnectorDoesNotFinish() throws Exception {
         followAfterASnapshot();
         snapshot(2, "a", 2, "first");
-        snapshot(2, "b", 2, "last");
-        awaitRows("a 2 old", "b 1 old", "b 2 old");
+        restartConnector();
+        rig.await("source", State.STOPPED, "did not finish its snapshot");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+    }
+
+    @Test
+    void soDoesAddingATableThatTheLastSnapshotLeftOut() throws Exception {
+        beginSnapshot(1);
+        counts.remove("b");
+        snapshot(1, "a", 1, "last");
+        follow("a");
+        awaitRows("a 1 old");
+        follow("a", "b");
+        rig.await("source", State.STOPPED, "no complete snapshot of " + topic("b"));
+    }
+
+    @Test
+    void aSnapshotWaitsForATransactionFromAfterIt() throws Exception {
+        snapshot(1, "a", 1, "first");
+        announceCounts(clock);
+        follow("a");
+        rig.await("source", State.COPYING, "a transaction from after the connector's snapshot");
+        assertThat(rows()).isEmpty();
+        end(0);
+        awaitRows("a 1 old");
     }
 
     @Test
@@ -371,7 +421,7 @@ class DebeziumOrderIT {
         end(1, "b", 1);
         change(2, 1, "a", 0, "c", 1, "y");
         end(2, "a", 1);
-        broker.deleteRecordsBefore(name + ".transaction", 1);
+        broker.deleteRecordsBefore(name + ".transaction", 2);
         follow("a", "b");
         awaitRows("a 1 y", "b 1 x");
     }
@@ -408,18 +458,17 @@ class DebeziumOrderIT {
     }
 
     @Test
-    void aPositionThatHasOnlyOffsetsGoesOnFromTheMiddleOfATransaction() throws Exception {
-        snapshot(1, "b", 1, "last");
-        change(1, 1, "b", 0, "c", 2, "x");
+    void aPositionThatHasOnlyOffsetsIsReadAgainFromItsSnapshot() throws Exception {
+        snapshot(1, "b", 1, "first");
         followOnlyTheTopicOf("b");
-        awaitRows("b 1 old", "b 2 x");
+        awaitRows("b 1 old");
         rig.declare(Map.of());
-        broker.deleteRecordsBefore(topic("b"), 2);
-        change(1, 2, "b", 0, "c", 3, "x");
-        end(1, "b", 2);
+        snapshot(1, "b", 2, "last");
+        change(1, 1, "b", 0, "c", 3, "x");
+        end(1, "b", 1);
 
         follow("b");
-        awaitRows("b 1 old", "b 2 x", "b 3 x");
+        awaitRows("b 1 old", "b 2 old", "b 3 x");
         rig.await("source", State.STREAMING, "");
         change(2, 1, "b", 0, "d", 1, "");
         end(2, "b", 2);
@@ -427,89 +476,66 @@ class DebeziumOrderIT {
     }
 
     @Test
-    void butNotFromTheMiddleOfASnapshot() throws Exception {
-        snapshot(1, "b", 1, "first");
-        followOnlyTheTopicOf("b");
-        awaitRows("b 1 old");
-        rig.declare(Map.of());
-        snapshot(1, "b", 2, "last");
-
-        follow("b");
-        rig.await("source", State.STOPPED, "run shunt reset-source, which reads that snapshot whole");
-        assertThat(rows()).containsExactly("b 1 old");
-        rig.admin.resetSource("source");
-        awaitRows("b 1 old", "b 2 old");
-    }
-
-    @Test
-    void norForATableWithoutAKey() throws Exception {
+    void whichAlsoRidsATableWithoutAKeyOfRepeats() throws Exception {
         broker.createTopic(topic("k"), 1);
+        emptySnapshot(1);
         send("k", 0, null, logged(1, 1, 1, "c", 7, "x"));
-        followOnlyTheTopicOf("k");
-        awaitRows("k 7 x");
-        rig.declare(Map.of());
         send("k", 0, null, logged(1, 1, 1, "c", 7, "x"));
         end(1, "k", 1);
+        followOnlyTheTopicOf("k");
+        awaitRows("k 7 x", "k 7 x");
 
         follow("k");
-        rig.await("source", State.STOPPED, "could repeat a row");
-        rig.admin.resetSource("source");
         rig.await("source", State.STREAMING, "");
         assertThat(rows()).containsExactly("k 7 x");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Debezium counts no snapshot's rows, so a stalled one without a mark is missed until it comes",
-            withExceptions = AssertionError.class)
-    void aSnapshotWaitsForAPartitionThatHasStalled() throws Exception {
+    void aSnapshotWaitsForAPartitionThatHasStalledWhoseRowDoesNotOutliveATruncation() throws Exception {
         snapshot(1, "a", 1, "first");
-        // Row 2 is on its way to the other partition.
-        snapshot(1, "a", 3, "last");
-        follow("a");
-        eventually(() -> assertThat(rig.status("source").lag()).isPresent());
-        // It would have landed by now.
-        Thread.sleep(3_000);
-        assertThat(rows()).isEmpty();
-    }
-
-    @Test
-    void aSnapshotWaitsForATablesFirstRowThoughItHasTheLast() throws Exception {
-        snapshot(1, "a", 2, "true");
-        snapshot(1, "a", 3, "last");
-        follow("a");
-        rig.await("source", State.COPYING, "the connector's snapshot");
-        assertThat(rows()).isEmpty();
-
-        send("a", 1, 1, snapshotRow(1, 1, "first"));
-        awaitRows("a 1 old", "a 2 old", "a 3 old");
-        assertThat(rig.status("source").toString()).doesNotContain("came after");
-    }
-
-    @Test
-    void aRowThatComesAfterItsSnapshotIsReportedAndDoesNotOutliveATruncation() throws Exception {
-        followAfterASnapshot();
+        String stalled = snapshotRow(2, "true");
+        counts.merge("a", 1, Integer::sum);
+        snapshot(1, "a", 3, "last_in_data_collection");
+        snapshot(1, "b", 1, "last");
         send("a", 0, null, logged(1, 1, 1, "t", 0, ""));
         end(1, "a", 1);
-        awaitRows("b 1 old");
+        follow("a", "b");
+        rig.await("source", State.COPYING, "snapshot waits for 1 of its rows");
+        assertThat(rows()).isEmpty();
 
-        send("a", 1, 2, snapshotRow(1, 2, "last_in_data_collection"));
-        rig.await("source", State.STREAMING, "came after the rest had landed");
-        change(2, 1, "b", 0, "u", 1, "x");
-        end(2, "b", 1);
-        awaitRows("b 1 x");
+        send("a", 1, 2, stalled);
+        awaitRows("b 1 old");
+    }
+
+    @Test
+    void soDoLaterChangesForASnapshotOfWhichNothingHasCome() throws Exception {
+        followAfterASnapshot();
+        beginRun();
+        long taken = clock;
+        String stalled = snapshotRow(2, "last");
+        change(1, 1, "b", 0, "c", 3, "x");
+        end(1, "b", 1);
+        rig.await("source", State.STREAMING, "waits for the connector's notification");
+
+        counts.put("b", 0);
+        announce("STARTED", taken, Map.of());
+        announceCounts(taken);
+        rig.await("source", State.COPYING, "snapshot waits for 1 of its rows");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        send("a", 1, 2, stalled);
+        awaitRows("a 2 old", "b 3 x");
     }
 
     @Test
     void aSnapshotOfEmptyTablesStopsTheSourceBeforeTheNextChangeUntilThereIsAnother() throws Exception {
         followAfterASnapshot();
-        snapshotOnlyAnotherTable();
+        emptySnapshot(2);
         change(2, 1, "b", 0, "c", 2, "x");
         end(2, "b", 1);
         rig.await("source", State.STOPPED, "has no row of any of the source's tables");
         assertThat(rows()).containsExactly("a 1 old", "b 1 old");
 
-        headers.put("__debezium.context.runId", "third");
         snapshot(3, "b", 2, "last");
         rig.admin.resetSource("source");
         awaitRows("b 2 old");
@@ -518,7 +544,7 @@ class DebeziumOrderIT {
     @Test
     void soItDoesInAFirstReading() throws Exception {
         snapshot(1, "b", 1, "last");
-        snapshotOnlyAnotherTable();
+        emptySnapshot(2);
         change(2, 1, "b", 0, "c", 2, "x");
         end(2, "b", 1);
         follow("b");
@@ -528,7 +554,7 @@ class DebeziumOrderIT {
     @Test
     void andIfNoneOfTheSourcesTablesEverChangesAgain() throws Exception {
         followAfterASnapshot();
-        snapshotOnlyAnotherTable();
+        emptySnapshot(2);
         rig.await("source", State.STOPPED, "has no row of any of the source's tables");
     }
 
@@ -540,21 +566,10 @@ class DebeziumOrderIT {
         change(5, 1, "b", 0, "d", 1, "");
         end(5, "b", 1);
         awaitRows();
-        snapshotOnlyAnotherTable();
+        emptySnapshot(2);
         change(2, 1, "b", 0, "c", 2, "x");
         end(2, "b", 1);
         awaitRows("b 2 x");
-    }
-
-    /** In a new run of the connector, and a later change hides its last row. */
-    private void snapshotOnlyAnotherTable() throws Exception {
-        headers.put("__debezium.context.runId", "second");
-        broker.createTopic(topic("unfollowed"), 1);
-        snapshot(2, "unfollowed", 1, "last");
-        for (int order = 1; order <= 4; order++) {
-            change(1, order, "unfollowed", 0, "u", 1, "x");
-        }
-        end(1, "unfollowed", 4);
     }
 
     @Test
@@ -594,6 +609,7 @@ class DebeziumOrderIT {
 
     @Test
     void aTopicOfTransactionsWithSeveralPartitionsStopsTheSource() throws Exception {
+        emptySnapshot(1);
         broker.growTopic(name + ".transaction", 2);
         follow("a");
         rig.await("source", State.STOPPED, "does not tell the order of the transactions");
@@ -602,6 +618,7 @@ class DebeziumOrderIT {
     @Test
     void soDoesOneOfRowsWithoutAKey() throws Exception {
         broker.createTopic(topic("k"), 2);
+        emptySnapshot(1);
         send("k", 1, null, logged(1, 1, 1, "c", 7, "x"));
         end(1, "k", 1);
         follow("k");
@@ -671,13 +688,64 @@ class DebeziumOrderIT {
         return name + ".public." + table;
     }
 
+    /** A snapshot's first row begins it, and the one that is marked as the last ends it. */
     private void snapshot(int number, String table, int id, String marker) throws Exception {
-        send(table, 0, id, snapshotRow(number, id, marker));
+        if (number != lastSnapshot) {
+            beginSnapshot(number);
+        }
+        counts.merge(table, 1, Integer::sum);
+        send(table, 0, id, snapshotRow(id, marker));
+        if (marker.equals("last")) {
+            endSnapshot();
+        }
     }
 
-    private static String snapshotRow(int number, int id, String marker) {
+    private void beginSnapshot(int number) throws Exception {
+        lastSnapshot = number;
+        counts.clear();
+        counts.putAll(Map.of("a", 0, "b", 0, "k", 0));
+        beginRun();
+        announce("STARTED", clock, Map.of());
+    }
+
+    /** A heartbeat's transaction follows it. */
+    private void endSnapshot() throws Exception {
+        announceCounts(clock);
+        end(0);
+    }
+
+    private void emptySnapshot(int number) throws Exception {
+        beginSnapshot(number);
+        endSnapshot();
+    }
+
+    private void announceCounts(long millis) throws Exception {
+        for (Map.Entry<String, Integer> table : counts.entrySet()) {
+            announce(
+                    "TABLE_SCAN_COMPLETED",
+                    millis,
+                    Map.of(
+                            "scanned_collection",
+                            "public." + table.getKey(),
+                            "total_rows_scanned",
+                            "" + table.getValue()));
+        }
+        announce("COMPLETED", millis, Map.of());
+    }
+
+    private void announce(String type, long millis, Map<String, String> more) throws Exception {
+        var data = new HashMap<>(more);
+        data.put("connector_name", name);
+        String value = Json.write(Map.of(
+                "aggregate_type", "Initial Snapshot", "type", type, "timestamp", millis, "additional_data", data));
+        producer.send(new ProducerRecord<>(name + ".notifications", 0, Long.valueOf(millis), (String) null, value))
+                .get();
+    }
+
+    private String snapshotRow(int id, String marker) {
         return """
-                {"op":"r","after":{"id":%d,"v":"old"},"source":{"snapshot":"%s","lsn":1,"txId":%d,"ts_ms":-1}}""".formatted(id, marker, number);
+                {"op":"r","after":{"id":%d,"v":"old"},"ts_ms":%d,
+                "source":{"snapshot":"%s","lsn":1,"sequence":"[null,\\"1\\"]","ts_ms":-1}}""".formatted(id, clock, marker);
     }
 
     private void change(int transaction, int order, String table, int partition, String operation, int id, String v)
@@ -691,7 +759,12 @@ class DebeziumOrderIT {
                 "source":{"txId":%1$d,"lsn":%3$d,"sequence":"[\\"%7$d\\",\\"%3$d\\"]","ts_ms":%1$d0000}}""".formatted(transaction, order, lsn, operation, id, v, 100 * (transaction - 1));
     }
 
-    private void restartConnector() {
+    private void restartConnector() throws Exception {
+        beginRun();
+        announce("SKIPPED", clock, Map.of());
+    }
+
+    private void beginRun() {
         clock += 100;
         headers.put(
                 "__debezium.context.runId", "%08x-%04x-7000-8000-000000000000".formatted(clock >> 16, clock & 0xffff));
@@ -713,7 +786,8 @@ class DebeziumOrderIT {
                     .append("{\"data_collection\":\"public.%s\",\"event_count\":%s}"
                             .formatted(counts[at], counts[at + 1]));
         }
-        String value = "{\"status\":\"%s\",\"id\":\"%s\",\"data_collections\":[%s]}".formatted(status, id, tables);
+        String value = "{\"status\":\"%s\",\"id\":\"%s\",\"ts_ms\":%d,\"data_collections\":[%s]}"
+                .formatted(status, id, clock + 1, tables);
         produce(name + ".transaction", 0, null, value);
     }
 

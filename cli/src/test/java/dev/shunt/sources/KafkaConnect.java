@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -27,6 +28,10 @@ final class KafkaConnect implements AutoCloseable {
     static final Map<String, String> FAITHFUL = Map.of(
             "provide.transaction.metadata", "true",
             "skipped.operations", "none",
+            "notification.enabled.channels", "sink",
+            "notification.sink.topic.name", "notifications",
+            "heartbeat.interval.ms", "500",
+            "heartbeat.action.query", "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
             "interval.handling.mode", "string",
             "publish.via.partition.root", "true",
             "value.converter", "org.apache.kafka.connect.json.JsonConverter",
@@ -116,6 +121,16 @@ final class KafkaConnect implements AutoCloseable {
     /** For one that is stopped. It takes another snapshot when it is resumed. */
     void forgetOffsets(String name) {
         ask("DELETE", name + "/offsets", "");
+    }
+
+    /** As docs/sources.md says to. The origin runs this while there is no slot. */
+    void takeAnotherSnapshot(String name, Upstream origin, String meanwhile) {
+        stop(name);
+        forgetOffsets(name);
+        eventually(() -> assertThat(origin.slots("active")).containsExactly(List.of("f")));
+        origin.slots("pg_drop_replication_slot(slot_name)");
+        origin.execute(meanwhile);
+        resume(name);
     }
 
     void resume(String name) {

@@ -3,19 +3,25 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceSpec.Format;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.session.FakeDatabase;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -79,6 +85,34 @@ class KafkaSourceIT {
     @AfterEach
     void forgetSources() {
         rig.forgetAll();
+    }
+
+    @Test
+    void afterAnUpgradeOnlyANewRecordOverwritesARowThatAClientMayHaveWritten() throws Exception {
+        var database = new FakeDatabase("CREATE TABLE inherited (id INT PRIMARY KEY, n INT);");
+        var sources = new Sources(database, database::sourceOffsets, database::recentCatalog);
+        Supplier<SourceStatus> status = () -> sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO)
+                .getFirst();
+        var declaration = new SourceApi.DeclareSources(
+                Map.of("source", SourceRig.topic(broker, "inherited", Format.JSON, Optional.empty())), false);
+        broker.createTopic("inherited", 1);
+        send("inherited", "1", "{\"id\": 1, \"n\": 1}");
+        send("inherited", "2", "{\"id\": 2, \"n\": 2}");
+        try {
+            sources.declare(declaration);
+            eventually(() -> assertThat(status.get().changes()).isEqualTo(2));
+            sources.declare(new SourceApi.DeclareSources(Map.of(), false));
+            EarlierRelease.write(database, "inherited", "2", "7");
+            EarlierRelease.upgrade(database);
+            send("inherited", "1", "{\"id\": 1, \"n\": 5}");
+
+            sources.declare(declaration);
+
+            eventually(() -> assertThat(status.get().detail()).contains("replace them: 1 of inherited, such as (2)"));
+            assertThat(status.get().changes()).isEqualTo(2);
+        } finally {
+            sources.stop();
+        }
     }
 
     @Test

@@ -81,9 +81,10 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
             assertThat(essenceOf(JSON.readTree(sources.get(source.getKey()).asText())))
                     .as(source.getKey())
                     .isEqualTo(essenceOf(source.getValue()));
-            assertThat(Json.read(sources.get(source.getKey()).asText(), SourceRecord.class)
-                            .columnNames()
-                            .values())
+            SourceRecord record = Json.read(sources.get(source.getKey()).asText(), SourceRecord.class);
+            assertThat(record.inheritance().orElseThrow().tables())
+                    .isEqualTo(record.columnNames().keySet());
+            assertThat(record.columnNames().values())
                     .as("the columns that %s need not read again", source.getKey())
                     .allMatch(Map::isEmpty);
         }

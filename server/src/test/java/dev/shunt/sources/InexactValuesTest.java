@@ -140,10 +140,11 @@ class InexactValuesTest {
             server.catchUp();
             forgetWhatWasRounded(server);
             server.database.define(table("NUMERIC(11,4)"));
-            // As the conversion of that release's folder does, and the restore of its backup.
-            new Register(server.database, server.database::sourceOffsets)
-                    .update("source", record -> record.map(SourceRecord::toBeReadAgain));
+            EarlierRelease.upgrade(server.database);
 
+            server.declare("t");
+            server.await(State.STOPPED, "rows from an earlier release differ");
+            server.sources.reset("source");
             server.follow("t");
             server.catchUp();
 

@@ -7,8 +7,6 @@ import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.sources.sink.Register;
-import dev.shunt.sources.sink.SourceRecord;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -107,14 +105,49 @@ class OriginColumnsTest {
             server.follow("t");
             List<String> slots = server.query("SELECT slot_name" + FollowedServer.OWN_SLOTS);
             server.pause();
-            new Register(server.database, server.database::sourceOffsets)
-                    .update("source", record -> record.map(SourceRecord::toBeReadAgain));
+            EarlierRelease.upgrade(server.database);
             server.follow("t");
             server.awaitSame("t");
             // Two rows were copied, deleted and copied again.
             assertThat(server.status().changes()).isEqualTo(6);
             assertThat(server.query("SELECT slot_name" + FollowedServer.OWN_SLOTS))
                     .isEqualTo(slots);
+        }
+    }
+
+    @Test
+    void soTheyAreIfTheOriginHasChangedThemMeanwhile() throws SQLException {
+        try (var server = new FollowedServer(T, FILLED + "INSERT INTO t VALUES (3, 30)")) {
+            server.follow("t");
+            server.pause();
+            server.execute(
+                    "UPDATE t SET v = 0 WHERE id = 1",
+                    "DELETE FROM t WHERE id = 2",
+                    "UPDATE t SET id = 4 WHERE id = 3");
+            EarlierRelease.upgrade(server.database);
+            server.follow("t");
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void butRowsThatAClientMayHaveWrittenAreKeptUntilAResetThatFollowsTheirNaming() throws SQLException {
+        try (var server = new FollowedServer(T, FILLED)) {
+            server.follow("t");
+            server.pause();
+            EarlierRelease.write(server.database, "t", "2", "21");
+            EarlierRelease.write(server.database, "t", "9", "90");
+            EarlierRelease.upgrade(server.database);
+            server.execute("SELECT pg_drop_replication_slot(slot_name)" + FollowedServer.OWN_SLOTS);
+            server.declare("t");
+            server.await(State.STOPPED, "reset-source");
+
+            server.sources.reset("source");
+            server.await(State.STOPPED, "reset-source to replace them: 2 of t, such as (2), (9)");
+            assertThat(server.rows("t")).containsExactly("1 10", "2 21", "9 90");
+
+            server.sources.reset("source");
+            server.awaitSame("t");
         }
     }
 

@@ -23,11 +23,9 @@ final class ConnectorSettings {
     private static final List<String> FOR_READER = List.of(
             "connector.class",
             "topic.prefix",
-            "snapshot.mode",
+            "notification.sink.topic.name",
             "signal.data.collection",
-            "signal.enabled.channels",
-            "snapshot.select.statement.overrides",
-            "snapshot.include.collection.list");
+            "signal.enabled.channels");
 
     private final Map<String, String> values;
 

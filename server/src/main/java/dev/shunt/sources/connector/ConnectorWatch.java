@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /**
  * Checks a source's connector before a run, and now and then during it. The log keeps the last verdict, so a source that has passed
@@ -40,11 +41,8 @@ public final class ConnectorWatch implements AutoCloseable {
     /** @throws Halt unless a run may begin from this record */
     public static ConnectorWatch start(Register register, String source, SourceRecord record, Catalog catalog) {
         var watch = new ConnectorWatch(register, source, record.spec(), catalog);
-        switch (ConnectorCheck.of(record.spec(), watch.tables)) {
-            case ConnectorCheck.Failed(String why) -> {
-                watch.note(Optional.empty());
-                throw Halt.stopped(why);
-            }
+        switch (watch.check()) {
+            case ConnectorCheck.Failed(String why) -> throw Halt.stopped(why);
             case ConnectorCheck.Unknown(String why) -> {
                 if (record.connectorSettings().isEmpty()) {
                     throw Halt.retrying(why);
@@ -97,19 +95,29 @@ public final class ConnectorWatch implements AutoCloseable {
 
     private void checkAgain() {
         try {
-            switch (ConnectorCheck.of(spec, tables)) {
-                case ConnectorCheck.Passed(Optional<Map<String, String>> settings) -> note(settings);
-                case ConnectorCheck.Failed _ -> note(Optional.empty());
-                case ConnectorCheck.Unknown _ -> {}
+            if (check() instanceof ConnectorCheck.Passed(Optional<Map<String, String>> settings)) {
+                note(settings);
             }
         } catch (SqlException _) {
             // The log was out of reach, and is tried again.
         }
     }
 
+    /** A failure is noted with its time, as only a snapshot from after then can be trusted. */
+    private ConnectorCheck check() {
+        long askedAt = System.currentTimeMillis();
+        ConnectorCheck verdict = ConnectorCheck.of(spec, tables);
+        if (verdict instanceof ConnectorCheck.Failed) {
+            update(record -> record.withFailedConnector(askedAt));
+        }
+        return verdict;
+    }
+
     private void note(Optional<Map<String, String>> settings) {
-        register.update(
-                source,
-                now -> now.map(record -> record.spec().equals(spec) ? record.withConnectorSettings(settings) : record));
+        update(record -> record.withConnectorSettings(settings));
+    }
+
+    private void update(UnaryOperator<SourceRecord> change) {
+        register.update(source, now -> now.map(record -> record.spec().equals(spec) ? change.apply(record) : record));
     }
 }

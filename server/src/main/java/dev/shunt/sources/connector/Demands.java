@@ -6,18 +6,16 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
 /** The settings that a connector needs, as of Debezium 3.7. docs/sources.md says what is lost without each. */
 final class Demands {
-    /** {@code allowed} begins with the one to advise. */
-    private record Demand(String setting, boolean isMetByDefault, List<String> allowed) {
+    private record Demand(String setting, boolean isMetByDefault, String advised, Predicate<String> allowed) {
         boolean isMetBy(ConnectorSettings settings) {
-            return settings.get(setting)
-                    .map(value -> allowed.stream().anyMatch(value::equalsIgnoreCase))
-                    .orElse(isMetByDefault);
+            return settings.get(setting).map(allowed::test).orElse(isMetByDefault);
         }
     }
 
@@ -29,8 +27,16 @@ final class Demands {
             set("value.converter.replace.null.with.default", "false"),
             keep("decimal.handling.mode", "string", "precise"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
-            // Threads send a snapshot's last row before others.
+            new Demand(
+                    "notification.enabled.channels",
+                    false,
+                    "sink",
+                    list -> names(list).anyMatch("sink"::equals)),
+            new Demand("notification.sink.topic.name", false, "debezium-notifications", _ -> true),
+            keep("extended.headers.enabled", "true"),
+            // Only one thread's counts of rows have been tested.
             keep("snapshot.max.threads", "1"),
+            keep("snapshot.query.mode", "select_all"),
             keep("include.unknown.datatypes", "false"),
             keep("errors.tolerance", "none"),
             keep("event.processing.failure.handling.mode", "fail"),
@@ -45,6 +51,13 @@ final class Demands {
             set("plugin.name", "pgoutput"),
             set("interval.handling.mode", "string"),
             set("publish.via.partition.root", "true"),
+            // A snapshot lands with the first transaction after it, and a quiet database has no other.
+            new Demand("heartbeat.interval.ms", false, "1000", millis -> millis.matches("0*[1-9]\\d*")),
+            new Demand(
+                    "heartbeat.action.query",
+                    false,
+                    "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
+                    _ -> true),
             keep("slot.drop.on.stop", "false"),
             // With "always" it reads on a slot that exists, and so each table at another moment.
             keep("snapshot.mode", "initial", "when_needed"),
@@ -53,6 +66,8 @@ final class Demands {
     private static final List<Demand> OF_MYSQL = List.of(
             set("bigint.unsigned.handling.mode", "precise"),
             keep("snapshot.mode", "initial", "always", "when_needed"),
+            // Without a lock, its rows are not of its place in the log.
+            keep("snapshot.locking.mode", "minimal", "minimal_percona", "extended"),
             keep("inconsistent.schema.handling.mode", "fail"));
 
     /** These drop, alter or reroute records, in ways that only their authors know. */
@@ -65,6 +80,9 @@ final class Demands {
     private static final Pattern SALT = Pattern.compile("(?<=\\.salt\\.).*");
 
     private static final Pattern UNESCAPED_COMMA = Pattern.compile("(?<!\\\\),");
+
+    private static final String OVERRIDES = "snapshot.select.statement.overrides";
+    private static final String SNAPSHOT_LIST = "snapshot.include.collection.list";
 
     private Demands() {}
 
@@ -83,7 +101,7 @@ final class Demands {
                         ofSchemas(source.kafka().orElseThrow()))
                 .flatMap(List::stream)
                 .filter(demand -> !demand.isMetBy(settings))
-                .map(demand -> demand.setting + "=" + demand.allowed.getFirst())
+                .map(demand -> demand.setting + "=" + demand.advised)
                 .distinct()
                 .toList();
         List<String> toRemove = settings.names().stream()
@@ -131,9 +149,14 @@ final class Demands {
         String table = topic.startsWith(prefix) ? topic.substring(prefix.length()) : "";
         if (!table.contains(".")) {
             return Optional.of("make topic.prefix fit %s, which must be PREFIX.SCHEMA.TABLE".formatted(topic));
+        } else if (settings.get(OVERRIDES).stream().flatMap(Demands::names).anyMatch(table::equalsIgnoreCase)) {
+            return Optional.of("take %s out of %s".formatted(table, OVERRIDES));
         }
         return listAgainst(table, "table", settings)
                 .or(() -> listAgainst(table.substring(0, table.indexOf('.')), namespace, settings))
+                .or(() -> settings.get(SNAPSHOT_LIST)
+                        .filter(patterns -> !matches(patterns, table))
+                        .map(_ -> SNAPSHOT_LIST))
                 .map(list -> "let %s through %s".formatted(table, list));
     }
 
@@ -160,11 +183,20 @@ final class Demands {
         }
     }
 
+    private static Stream<String> names(String list) {
+        return Stream.of(list.split(",")).map(name -> name.replace("\"", "").strip());
+    }
+
+    /** {@code allowed} begins with the one to advise. */
     private static Demand set(String setting, String... allowed) {
-        return new Demand(setting, false, List.of(allowed));
+        return new Demand(setting, false, allowed[0], oneOf(allowed));
     }
 
     private static Demand keep(String setting, String... allowed) {
-        return new Demand(setting, true, List.of(allowed));
+        return new Demand(setting, true, allowed[0], oneOf(allowed));
+    }
+
+    private static Predicate<String> oneOf(String... allowed) {
+        return value -> Stream.of(allowed).anyMatch(value::equalsIgnoreCase);
     }
 }

@@ -6,11 +6,16 @@ import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
 /** A record of one of Debezium's tables, and where it belongs in the origin's history. */
 record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) {
+    /** A run's id is a UUID of version 7, which begins with the time of its start. */
+    private static final Pattern TIMED = Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7");
+
     sealed interface Kind {}
 
     /**
@@ -21,8 +26,8 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
      */
     record Logged(String transaction, LogPoint point, long place, long order) implements Kind {}
 
-    /** @param marker Debezium's, such as {@code first} or {@code last_in_data_collection} */
-    record SnapshotRow(String snapshot, String marker) implements Kind {}
+    /** @param readMillis by the connector's clock */
+    record SnapshotRow(long readMillis) implements Kind {}
 
     /** A row of an incremental snapshot, which is as new as the changes around it. */
     record Refreshed() implements Kind {}
@@ -34,7 +39,7 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
     static Change of(ConsumerRecord<byte[], byte[]> record, RecordDecoder decoder) {
         try {
             Document value = decoder.parse(record.value());
-            return new Change(record, value, kindOf(record, value.payload()));
+            return new Change(record, value, kindOf(value.payload()));
         } catch (Unreadable why) {
             return new Change(
                     record, new Document(MissingNode.getInstance(), MissingNode.getInstance()), new Garbage(why));
@@ -51,6 +56,10 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
         return source().path("ts_ms").asLong();
     }
 
+    boolean isOf(Ends.End end) {
+        return kind instanceof Logged logged && logged.transaction.equals(end.transaction());
+    }
+
     JsonNode source() {
         return value.payload().path("source");
     }
@@ -61,16 +70,18 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
 
     /** It is new at each start of the connector. Older releases of Debezium do not send it. */
     Optional<String> run() {
-        return runOf(record);
-    }
-
-    static Optional<String> runOf(ConsumerRecord<?, ?> record) {
         return Optional.ofNullable(record.headers().lastHeader("__debezium.context.runId"))
                 .map(Header::value)
                 .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
     }
 
-    static Kind kindOf(ConsumerRecord<?, ?> record, JsonNode payload) {
+    /** By the connector's clock, or 0 if the id does not tell. */
+    static long startOf(String run) {
+        Matcher timed = TIMED.matcher(run);
+        return timed.find() ? Long.parseLong(timed.group(1) + timed.group(2), 16) : 0;
+    }
+
+    private static Kind kindOf(JsonNode payload) {
         JsonNode source = payload.path("source");
         if (payload.isNull()) {
             return new Tombstone();
@@ -79,13 +90,9 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
         }
         long place = source.path(source.has("lsn") ? "lsn" : "pos").asLong();
         if (payload.path("op").asText().equals("r")) {
-            String marker = source.path("snapshot").asText();
-            return marker.equals("incremental")
+            return source.path("snapshot").asText().equals("incremental")
                     ? new Refreshed()
-                    : new SnapshotRow(
-                            place + " " + source.path("txId").asText() + " "
-                                    + runOf(record).orElse(""),
-                            marker);
+                    : new SnapshotRow(payload.path("ts_ms").asLong());
         }
         JsonNode block = payload.path("transaction");
         String transaction = block.isObject()

@@ -24,6 +24,7 @@ final class Ends {
     /**
      * @param counts by topic, how many changes it has
      * @param begunAgainMillis if it was begun more than once, when last. Only the changes that were sent since are counted
+     * @param committedMillis by the origin's clock
      */
     record End(
             String transaction,
@@ -32,6 +33,7 @@ final class Ends {
             Optional<Long> begunAgainMillis,
             Optional<Overlap> overlap,
             long offset,
+            long committedMillis,
             long sentMillis) {}
 
     /** Of a transaction that was begun once, and that PostgreSQL's log has on both sides of the commit before it. */
@@ -52,6 +54,10 @@ final class Ends {
         this.prefix = prefix;
         this.commits = commits;
         this.uncounted = uncounted;
+    }
+
+    static String topicOf(String prefix, String table) {
+        return NOT_IN_A_TOPIC.matcher(prefix + "." + table).replaceAll("_");
     }
 
     TopicLanes topic() {
@@ -78,11 +84,6 @@ final class Ends {
         return begun.isEmpty()
                 ? topic.all().stream().map(Lane::next).toList()
                 : List.of(begun.firstEntry().getValue().first);
-    }
-
-    /** Whether this round has a record that has not been passed. */
-    boolean hasMore() {
-        return head().isPresent();
     }
 
     /** Passes over what a complete snapshot replaces. */
@@ -127,15 +128,7 @@ final class Ends {
     }
 
     private Optional<Lane> lane() {
-        if (topic.all().size() > 1) {
-            throw Halt.stopped(
-                    ("topic %s has %d partitions, and so does not tell the order of the transactions; create it"
-                                    + " again with one, and run shunt reset-source")
-                            .formatted(topic.name(), topic.all().size()));
-        }
-        return topic.all().isEmpty()
-                ? Optional.empty()
-                : Optional.of(topic.all().getFirst());
+        return topic.only("the transactions");
     }
 
     private Optional<ConsumerRecord<byte[], byte[]>> head() {
@@ -170,6 +163,7 @@ final class Ends {
                     beginning.flatMap(Begun::againMillis),
                     beginning.flatMap(Begun::overlap),
                     record.offset(),
+                    boundary.path("ts_ms").asLong(),
                     record.timestamp()));
         } catch (Unreadable why) {
             throw Halt.stopped(
@@ -191,9 +185,8 @@ final class Ends {
     private Map<String, Long> countsIn(JsonNode end) {
         var counts = new HashMap<String, Long>();
         for (JsonNode table : end.path("data_collections")) {
-            String name = prefix + "." + table.path("data_collection").asText();
             counts.merge(
-                    NOT_IN_A_TOPIC.matcher(name).replaceAll("_"),
+                    topicOf(prefix, table.path("data_collection").asText()),
                     table.path("event_count").asLong(),
                     Long::sum);
         }

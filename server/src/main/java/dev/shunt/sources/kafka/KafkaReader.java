@@ -9,20 +9,16 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One run of a Kafka source. It reads every partition of its topics itself, in no consumer group. A source that names Debezium's
  * connector follows that one's origin, and any other just its topics.
  */
 public final class KafkaReader {
-    private static final Logger LOG = LoggerFactory.getLogger(KafkaReader.class);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -35,7 +31,7 @@ public final class KafkaReader {
                 if (spec.followsOnlyTopics()) {
                     new TopicReader(spec, clients, sink).follow();
                 } else {
-                    followOrigin(spec, clients, sink);
+                    new OriginReader(spec, clients, sink).follow();
                 }
             });
         } catch (RetriableException | InterruptException e) {
@@ -45,19 +41,6 @@ public final class KafkaReader {
         } finally {
             // What follows may wait, and the run's end is noticed without this.
             var _ = Thread.interrupted();
-        }
-    }
-
-    private static void followOrigin(SourceSpec.Kafka spec, Clients clients, Sink sink) {
-        Map<String, String> connector = sink.record().connectorSettings().orElseThrow();
-        Optional<LateRow> late = Optional.empty();
-        while (true) {
-            try {
-                new OriginReader(spec, connector, clients, sink, late).follow();
-            } catch (LateRow row) {
-                LOG.warn("Source {}: {}", sink.name(), row.getMessage());
-                late = Optional.of(row);
-            }
         }
     }
 

@@ -2,14 +2,16 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.kafka.SnapshotReport.Outcome;
+import dev.shunt.sources.kafka.Snapshots.Extent;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +27,10 @@ import org.apache.kafka.common.errors.InterruptException;
  * that its end counts have come, and a complete snapshot as one more. So it commits only states that the origin has had.
  *
  * <p>A table that is new or reset, or has gained a column, is read from its topic's beginning. The source then catches up in one
- * commit, as the topics' oldest records need not be of whole transactions.
+ * commit, as the topics' oldest records need not be of whole transactions. So it does from a complete snapshot on.
  */
 final class OriginReader {
     private static final Duration TICK = Duration.ofSeconds(1);
-    /** A position that has only offsets needs no more ends than the last. */
-    private static final long RECENT_BOUNDARIES = 1_000;
 
     private enum Step {
         MADE,
@@ -40,85 +40,85 @@ final class OriginReader {
 
     private final Sink sink;
     private final String prefix;
+    private final boolean isPostgres;
+    private final Notifications notifications;
     private final Snapshots snapshots;
+    private final SnapshotOverlap overlap;
     private final List<OriginTable> tables = new ArrayList<>();
     private final Ends ends;
     private final Resumes resumes;
     private final Intake intake;
     private final Committer committer;
-    private final SnapshotWatch watch;
-    /** If present, it is why all tables are read again. */
-    private final Optional<LateRow> late;
-    /** Whether some table has only offsets, from an earlier release or {@code follows = "topic"}. */
-    private final boolean adopts;
+    /** Those that have no position, until the source has caught up. */
+    private final List<OriginTable> newcomers = new ArrayList<>();
     /** While the tables that are read again have not come up to the others, where those stand. */
     private Optional<Offsets.Origin> ahead;
     /** Where the topic of transactions ended as the source began to catch up. */
     private Optional<Long> catchingUpTo = Optional.empty();
 
     private boolean isInSnapshot;
-    /** The round in which the snapshot was first seen to be over. Its last rows in other partitions are in the next. */
-    private Optional<Long> overInRound = Optional.empty();
-
     private Optional<String> awaited = Optional.empty();
 
-    OriginReader(
-            SourceSpec.Kafka spec, Map<String, String> connector, Clients clients, Sink sink, Optional<LateRow> late) {
-        this.late = late;
+    OriginReader(SourceSpec.Kafka spec, Clients clients, Sink sink) {
         this.sink = sink;
+        Map<String, String> connector = sink.record().connectorSettings().orElseThrow();
+        Map<String, String> topics = sink.record().spec().tables();
         prefix = connector.get("topic.prefix");
+        isPostgres = connector.get("connector.class").contains("Postgres");
         Offsets committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
-        var starts = new HashMap<Target, Optional<Offsets.Topic>>();
-        sink.record()
-                .spec()
-                .tables()
-                .forEach((name, topic) -> starts.put(
-                        sink.target(name), startOf(committed, name, topic).filter(_ -> late.isEmpty())));
-        boolean goesOn = starts.values().stream().anyMatch(Optional::isPresent);
+        // A position that has only offsets says nothing of the settings under which its rows were sent.
         Optional<Offsets.Origin> origin = committed
                 .origin()
-                .filter(known -> goesOn && known.transactions().name().equals(transactionTopic()));
-        adopts = goesOn && origin.isEmpty();
-        snapshots =
-                new Snapshots(connector, origin.map(Offsets.Origin::snapshots).orElse(Snapshots.Seen.NONE));
-        if (adopts) {
-            snapshots.adopt();
-        }
+                .filter(known -> known.transactions().name().equals(transactionTopic())
+                        && topics.entrySet().stream()
+                                .anyMatch(table -> committed
+                                        .of(sink.target(table.getKey()), table.getValue())
+                                        .isPresent()));
+        Snapshots.Seen seen = origin.map(Offsets.Origin::snapshots).orElse(Snapshots.Seen.NONE);
+        notifications = new Notifications(connector, seen.heardMillis());
+        snapshots = new Snapshots(connector, topics.values(), notifications, seen);
+        overlap = new SnapshotOverlap(sink);
         var holes = new Holes(clients.fetcher(), clients.consumer());
-        starts.forEach((target, start) -> tables.add(new OriginTable(
-                spec,
-                sink,
-                target,
-                start.orElseGet(
-                        () -> Offsets.Topic.unread(sink.record().spec().tables().get(target.name()), "")),
-                start.isEmpty(),
-                holes,
-                snapshots)));
+        topics.forEach((name, topic) -> {
+            Target target = sink.target(name);
+            Optional<Offsets.Topic> position = committed.of(target, topic);
+            if (position.isEmpty()) {
+                KafkaReader.requireNoRows(sink, target, topic);
+            }
+            add(spec, target, position.filter(_ -> origin.isPresent()), holes);
+        });
         ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
         ends = openEnds(origin);
-        resumes = new Resumes(origin.flatMap(Offsets.Origin::pause));
+        resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
                 holes,
-                Stream.concat(Stream.of(ends.topic()), tables.stream().map(OriginTable::topic))
+                Stream.concat(
+                                Stream.of(notifications.topic(), ends.topic()),
+                                tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
         committer = new Committer(sink, tables, ends, snapshots, resumes, intake, committed);
-        var followed = new HashSet<>(sink.record().spec().tables().values());
-        followed.add(transactionTopic());
-        watch = new SnapshotWatch(clients, prefix, followed, snapshots, ends);
     }
 
-    /** Empty if the table must be read from its topic's beginning. */
-    private Optional<Offsets.Topic> startOf(Offsets committed, String table, String topic) {
-        Target target = sink.target(table);
-        Optional<Offsets.Topic> start = committed.of(target, topic);
-        if (start.isEmpty()) {
-            KafkaReader.requireNoRows(sink, target, topic);
+    private void add(SourceSpec.Kafka spec, Target target, Optional<Offsets.Topic> position, Holes holes) {
+        Optional<Offsets.Topic> start =
+                position.filter(_ -> sink.addedColumns(target).isEmpty()
+                        && sink.widenedColumns(target).isEmpty());
+        String topic = sink.record().spec().tables().get(target.name());
+        tables.add(new OriginTable(
+                spec,
+                sink,
+                target,
+                start.orElseGet(() -> Offsets.Topic.unread(topic, "")),
+                start.isEmpty(),
+                holes,
+                snapshots,
+                overlap));
+        if (position.isEmpty()) {
+            newcomers.add(tables.getLast());
         }
-        return start.filter(_ -> sink.addedColumns(target).isEmpty()
-                && sink.widenedColumns(target).isEmpty());
     }
 
     private String transactionTopic() {
@@ -135,8 +135,7 @@ final class OriginReader {
         }
         String id = origin.map(known -> known.transactions().id()).orElse("");
         return new Ends(
-                new TopicLanes(
-                        Offsets.Topic.unread(transactionTopic(), id), adopts ? RECENT_BOUNDARIES : Long.MAX_VALUE),
+                new TopicLanes(Offsets.Topic.unread(transactionTopic(), id), Long.MAX_VALUE),
                 prefix,
                 LogPoints.NONE,
                 LogPoints.NONE);
@@ -146,7 +145,7 @@ final class OriginReader {
     void follow() {
         try {
             intake.beginRound();
-            if (adopts || tables.stream().anyMatch(OriginTable::isReadAgain)) {
+            if (lapse().isPresent() || tables.stream().anyMatch(OriginTable::isReadAgain)) {
                 beginCatchingUp();
             } else {
                 committer.markWhole();
@@ -171,7 +170,14 @@ final class OriginReader {
                 committer.commitBeforeStopping();
             }
             throw halt;
+        } finally {
+            overlap.close();
         }
+    }
+
+    /** When the connector last lacked a setting, if it has taken no snapshot since. No record shows what was lost then. */
+    private Optional<Long> lapse() {
+        return sink.record().connectorFailedAtMillis().filter(millis -> !snapshots.hasCompleteSince(millis));
     }
 
     private void beginCatchingUp() {
@@ -181,10 +187,11 @@ final class OriginReader {
                     .formatted(transactionTopic(), OriginTable.TAKE_A_SNAPSHOT));
         }
         catchingUpTo = Optional.of(end);
-        tables.forEach(table -> table.beginCatchingUp(adopts && !table.isReadAgain()));
+        tables.forEach(OriginTable::beginCatchingUp);
     }
 
     private void work() throws InterruptedException {
+        notifications.read();
         Step step = intake.isSettled() ? step() : Step.NEEDS_RECORDS;
         committer.spillIfLarge();
         if (sink.isDue() || (step == Step.NEEDS_A_ROUND && sink.hasPending())) {
@@ -210,14 +217,11 @@ final class OriginReader {
             return continueSnapshot();
         }
         Optional<Change> held = first(this::isHeld);
-        if (held.filter(snapshots::isOfLastComplete).isPresent()) {
-            throw new LateRow(held.get());
-        } else if (held.isPresent() && watch.found().isEmpty()) {
-            watch.lookBefore(held.get());
-            return Step.MADE;
+        if (held.isPresent() || notifications.heardMillis() == 0) {
+            return waitFor(held);
         }
-        Optional<Change> snapshot = nextSnapshot();
-        long before = snapshot.map(Change::sentMillis).orElse(Long.MAX_VALUE);
+        Optional<SnapshotReport> snapshot = nextSnapshot();
+        long before = snapshot.map(report -> report.span().sentMillis()).orElse(Long.MAX_VALUE);
         Optional<Ends.End> end = ends.nextBefore(before);
         if (!intake.isSettled()) {
             return Step.NEEDS_RECORDS;
@@ -225,18 +229,21 @@ final class OriginReader {
             return Step.MADE;
         }
         long due = Math.min(before - 1, end.map(Ends.End::sentMillis).orElseGet(this::firstUnendedMillis));
+        // What follows a snapshot may be of another log, and would pass for a repeat.
+        Predicate<Change> waits = change -> isHeld(change)
+                || (change.sentMillis() >= before && end.filter(change::isOf).isEmpty());
         for (OriginTable table : active()) {
             // What lies before a change of this transaction must go first, whatever its time.
-            Predicate<Change> isDue = change -> !snapshots.isNew(change)
+            Predicate<Change> isDue = change -> !snapshots.isAhead(change)
                     && (change.sentMillis() <= due
                             || (change.sentMillis() < before
                                     && end.isPresent()
                                     && table.changes().lacking(end.get()) > 0));
-            if (!table.changes().takeUpTo(end, ends, isDue, this::isHeld, !table.isExcusedFromCounts())) {
+            if (!table.changes().takeUpTo(end, ends, isDue, waits, !table.isExcusedFromCounts())) {
                 return Step.NEEDS_RECORDS;
             }
         }
-        if (!nextSnapshot().equals(snapshot) || !first(this::isHeld).equals(held)) {
+        if (!nextSnapshot().equals(snapshot) || first(this::isHeld).isPresent()) {
             return Step.MADE;
         } else if (end.isPresent()) {
             return finish(end.get(), snapshot);
@@ -244,10 +251,26 @@ final class OriginReader {
         return snapshot.isPresent() ? beginSnapshot(snapshot.get()) : rest();
     }
 
-    /** Whether this is a row of the snapshot that has been committed, or may lie behind one that has not been begun. */
+    /** Whether this is a row of a snapshot that has ended here, or may lie behind one that is not known yet. */
     private boolean isHeld(Change change) {
-        return (catchingUpTo.isEmpty() && snapshots.isOfLastComplete(change))
-                || (ahead.isEmpty() && watch.holdsBack(change));
+        return (ahead.isEmpty() && snapshots.isOfLastComplete(change)) || snapshots.isUnannounced(change);
+    }
+
+    private Step waitFor(Optional<Change> held) {
+        String topic = notifications.topic().name();
+        if (held.filter(snapshots::isOfLastComplete).isPresent()) {
+            throw Halt.stopped(("the snapshot's row at %s came after as many as it counts, so Kafka has repeated"
+                            + " others; run shunt reset-source, which reads them all")
+                    .formatted(RowWriter.placeOf(held.get().record())));
+        } else if (notifications.heardMillis() == 0
+                && notifications.topic().hasLostItsBeginning()
+                && held.isPresent()) {
+            throw Halt.stopped(
+                    "topic %s has lost the notifications of the connector's snapshot; keep its records longer, %s"
+                            .formatted(topic, OriginTable.TAKE_A_SNAPSHOT));
+        }
+        awaited = Optional.of("it waits for the connector's notification of its start, in " + topic);
+        return Step.NEEDS_A_ROUND;
     }
 
     /** When the first change was sent that waits for its transaction's end. */
@@ -262,14 +285,14 @@ final class OriginReader {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private Step finish(Ends.End end, Optional<Change> snapshot) {
+    private Step finish(Ends.End end, Optional<SnapshotReport> snapshot) {
         boolean isCounted = true;
         for (OriginTable table : active()) {
             long lacking = table.changes().lacking(end);
             isCounted &= lacking == 0;
             if (table.isExcusedFromCounts() || isReplaced(end)) {
                 continue;
-            } else if (lacking > 0 && snapshot.isPresent() && snapshots.isComplete(snapshot.get())) {
+            } else if (lacking > 0 && snapshot.isPresent() && extentOf(snapshot.get()) == Extent.COMPLETE) {
                 // The connector has started over, and will never send the rest.
                 return beginSnapshot(snapshot.get());
             } else if (lacking > 0 && !table.changes().isOvertaken()) {
@@ -277,20 +300,18 @@ final class OriginReader {
                         .formatted(end.transaction(), lacking, table.topic().name()));
                 return Step.NEEDS_A_ROUND;
             } else if (lacking > 0 || table.changes().isMisnumbered(end)) {
-                table.spoil(Halt.stopped("topic %s does not have the changes that the end of transaction %s counts; %s"
-                        .formatted(table.topic().name(), end.transaction(), OriginTable.TAKE_A_SNAPSHOT)));
+                table.spoil("topic %s does not have the changes that the end of transaction %s counts"
+                        .formatted(table.topic().name(), end.transaction()));
             }
         }
         requireNothingDropped(end);
         awaited = Optional.empty();
         ends.pass(isCounted);
-        snapshots.noteSent(end.sentMillis());
+        tables.forEach(OriginTable::writeStaged);
+        overlap.pass(end);
         tables.forEach(table -> table.changes().endTransaction());
         boolean isRecent = catchingUpTo.filter(last -> end.offset() >= last).isPresent();
         endTransaction(isCounted && (isRecent || catchingUpTo.isEmpty()));
-        if (isRecent) {
-            tables.forEach(OriginTable::passPosition);
-        }
         return Step.MADE;
     }
 
@@ -305,11 +326,14 @@ final class OriginReader {
                         .toList());
         for (OriginTable table : counted) {
             if (doubtful.isPresent() || table.changes().isCutShort(end)) {
-                table.spoil(Halt.stopped(
-                        "the connector started again within transaction %s, at a place where Debezium can drop changes; %s"
-                                .formatted(doubtful.orElse(end.transaction()), OriginTable.TAKE_A_SNAPSHOT)));
+                table.spoil(cutShort(doubtful.orElse(end.transaction())));
             }
         }
+    }
+
+    private static String cutShort(String transaction) {
+        return "the connector started again within transaction %s, at a place where Debezium can drop changes"
+                .formatted(transaction);
     }
 
     /** Whether it lies before the snapshot from which the topics are read again. */
@@ -324,51 +348,75 @@ final class OriginReader {
                 .findFirst()
                 .map(table -> "changes in %s wait for their transaction's end in %s"
                         .formatted(table.topic().name(), transactionTopic()));
-        boolean awaitsTheFirst = catchingUpTo.isPresent()
-                && !snapshots.hasBegun()
-                && tables.stream().allMatch(OriginTable::hasItsBeginning);
-        if (ahead.isEmpty() && watch.lookIfDue(awaitsTheFirst)) {
-            return Step.MADE;
-        } else if (awaitsTheFirst) {
-            awaited = Optional.of("it waits for the connector's first snapshot or transaction");
-            return Step.NEEDS_A_ROUND;
+        resumes.doubtful().ifPresent(transaction -> spoil(cutShort(transaction)));
+        if (tables.stream().anyMatch(OriginTable::isSpoilt)) {
+            overlap.close();
+        } else if (overlap.isOpen()) {
+            awaited = Optional.of(
+                    "it waits for a transaction from after the connector's snapshot, such as a heartbeat's");
         }
-        // The rows at a position that has only offsets may be a part of the transaction that is awaited.
-        endTransaction(!adopts || catchingUpTo.isEmpty() || awaited.isEmpty());
+        endTransaction(true);
         return Step.NEEDS_A_ROUND;
     }
 
-    private Optional<Change> nextSnapshot() {
-        Optional<Change> first = watch.found();
-        for (OriginTable table : active()) {
-            long before = first.map(Change::sentMillis).orElse(Long.MAX_VALUE);
-            Optional<Change> own =
-                    table.changes().first(change -> change.sentMillis() < before && snapshots.isNew(change));
-            first = own.isPresent() ? own : first;
-        }
-        return ahead.isPresent() ? Optional.empty() : first;
+    private void spoil(String why) {
+        tables.forEach(table -> table.spoil(why));
     }
 
-    private Step beginSnapshot(Change first) {
-        if (adopts && catchingUpTo.isPresent()) {
-            throw Halt.stopped(
-                    ("the source's position has only offsets, and does not tell how much of the snapshot at %s has"
-                                    + " landed; run shunt reset-source, which reads that snapshot whole")
-                            .formatted(RowWriter.placeOf(first.record())));
-        } else if (snapshots.begin(first)) {
+    /** Nothing that was sent after it may land before it, unless only its rows can tell its extent, and changes hide those. */
+    private Optional<SnapshotReport> nextSnapshot() {
+        return snapshots.next().filter(report -> ahead.isEmpty() && !isHidden(report));
+    }
+
+    /** A signal can interrupt a transaction, whose first changes then wait for an end that comes after the snapshot. */
+    private boolean isHidden(SnapshotReport report) {
+        return first(report.span()::holds).isEmpty()
+                && extentOf(report) == Extent.UNKNOWN
+                && first(change -> change.sentMillis() < report.span().sentMillis())
+                        .isPresent();
+    }
+
+    private Extent extentOf(SnapshotReport report) {
+        return snapshots.extentOf(report, first(report.span()::holds));
+    }
+
+    private Step beginSnapshot(SnapshotReport report) {
+        Extent extent = extentOf(report);
+        boolean awaitsARow = extent == Extent.UNKNOWN
+                && catchingUpTo.isEmpty()
+                && first(_ -> true).isEmpty();
+        if (report.outcome() == Outcome.RUNNING || awaitsARow) {
+            awaited = Optional.of("it waits for the end of the connector's snapshot");
+            return Step.NEEDS_A_ROUND;
+        }
+        if (extent != Extent.PARTIAL) {
             committer.open();
-            isInSnapshot = true;
-            overInRound = Optional.empty();
-            ends.startOver();
-            resumes.startOver();
-            tables.forEach(OriginTable::beginSnapshot);
+            beginCatchingUp();
+        }
+        snapshots.begin(report, extent);
+        if (extent == Extent.COMPLETE) {
+            startOverFrom(report);
+        } else if (extent == Extent.UNKNOWN) {
+            spoil("nothing tells whether the connector's snapshot has all rows, as it takes signals; unset"
+                    + " signal.data.collection and signal.enabled.channels until the next has landed");
         }
         return Step.MADE;
     }
 
+    private void startOverFrom(SnapshotReport report) {
+        isInSnapshot = true;
+        ends.startOver();
+        resumes.startOver();
+        tables.forEach(OriginTable::beginSnapshot);
+        if (report.outcome() == Outcome.ABANDONED) {
+            spoil("the connector did not finish its snapshot");
+        } else if (isPostgres) {
+            overlap.open(report.span());
+        }
+    }
+
     private void dropReplaced(OriginTable table) {
-        if (isInSnapshot
-                || (table.isReadAgain() && snapshots.covers(table.topic().name()))) {
+        if (isInSnapshot || table.isReadAgain()) {
             table.changes()
                     .dropWhile(change ->
                             change.sentMillis() < snapshots.sentMillis() && !snapshots.isOfLastComplete(change));
@@ -381,41 +429,24 @@ final class OriginReader {
         if (!intake.isSettled()) {
             return Step.NEEDS_RECORDS;
         }
-        if (overInRound.isEmpty() && !hasWholeSnapshot()) {
-            var _ = watch.lookIfDue(true);
+        // Rows that died with the connector's worker never come, and it then takes another snapshot.
+        awaited = tables.stream()
+                .filter(table -> table.lackingRows() > 0
+                        && !table.changes().isOvertaken()
+                        && snapshots.next().isEmpty())
+                .findFirst()
+                .map(table -> "the connector's snapshot waits for %d of its rows in %s"
+                        .formatted(table.lackingRows(), table.topic().name()));
+        if (awaited.isPresent()) {
+            return Step.NEEDS_A_ROUND;
         }
-        Optional<Change> next = nextSnapshot();
-        if (isOver()) {
-            boolean isBlank = tables.stream().allMatch(table -> table.share().isEmpty());
-            tables.forEach(table -> table.endSnapshot(isBlank));
-            isInSnapshot = false;
-            awaited = Optional.empty();
-            endTransaction(catchingUpTo.isEmpty());
-            return Step.MADE;
-        } else if (overInRound.isEmpty() && next.isPresent() && snapshots.isComplete(next.get())) {
-            // The connector has failed in mid-snapshot, and has begun again.
-            return beginSnapshot(next.get());
-        }
-        awaited = Optional.of("it waits for the last row of the connector's snapshot");
-        return Step.NEEDS_A_ROUND;
-    }
-
-    private boolean hasWholeSnapshot() {
-        return tables.stream().allMatch(table -> table.share().mayBeWhole(table.topic()) || table.isExcusedFromCounts())
-                && (tables.stream().allMatch(table -> table.share().hasLast())
-                        || tables.stream().anyMatch(table -> table.share().hasLastOfAll())
-                        || ends.hasMore()
-                        || snapshots.wasFoundLate()
-                        || watch.sawTheEnd());
-    }
-
-    /** Whether the snapshot has been whole since an earlier round. */
-    private boolean isOver() {
-        if (overInRound.isEmpty() && hasWholeSnapshot()) {
-            overInRound = Optional.of(intake.round());
-            intake.hurry();
-        }
-        return overInRound.filter(round -> round < intake.round()).isPresent();
+        Map<String, Long> counts = snapshots.lastComplete().orElseThrow().rows();
+        boolean isBlank = tables.stream()
+                .allMatch(table -> counts.getOrDefault(table.topic().name(), 0L) == 0);
+        tables.forEach(table -> table.endSnapshot(isBlank));
+        isInSnapshot = false;
+        endTransaction(false);
+        return Step.MADE;
     }
 
     /** The earliest of all partitions' next records that pass this test. */
@@ -438,11 +469,15 @@ final class OriginReader {
     /** If the tables may stand here, it is also where the source has caught up. */
     private void endTransaction(boolean mayStandHere) {
         tables.forEach(OriginTable::writeStaged);
-        if (intake.hasOpenHoles() || !mayStandHere) {
+        if (intake.hasOpenHoles() || overlap.isOpen() || !mayStandHere) {
             committer.keepOpen();
             return;
         }
         if (catchingUpTo.isPresent()) {
+            lapse().ifPresent(millis -> spoil("the connector lacked settings at %s, so its records may be wrong"
+                    .formatted(Instant.ofEpochMilli(millis))));
+            newcomers.forEach(OriginTable::requireSnapshot);
+            newcomers.clear();
             tables.forEach(OriginTable::endCatchingUp);
         }
         tables.forEach(OriginTable::endTransaction);
@@ -453,10 +488,15 @@ final class OriginReader {
         }
     }
 
+    private boolean isCopying() {
+        return catchingUpTo.isPresent() || snapshots.next().isPresent();
+    }
+
     private void report() {
         long now = System.currentTimeMillis();
-        Map<TopicPartition, Long> last = intake.ends();
-        sink.noteEnd(now, () -> catchingUpTo.isEmpty() && committer.lag(last) == 0);
+        var last = new HashMap<TopicPartition, Long>(intake.ends());
+        last.remove(new TopicPartition(notifications.topic().name(), 0));
+        sink.noteEnd(now, () -> !isCopying() && committer.lag(last) == 0);
         String absent = tables.stream()
                 .map(OriginTable::topic)
                 .filter(topic -> topic.all().isEmpty())
@@ -464,10 +504,8 @@ final class OriginReader {
                 .sorted()
                 .collect(Collectors.joining(", "));
         sink.report(
-                catchingUpTo.isPresent() || isInSnapshot ? State.COPYING : State.STREAMING,
-                awaited.orElse(last.size() + " partitions")
-                        + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
-                        + late.map(row -> "; " + row.getMessage()).orElse(""),
+                isCopying() ? State.COPYING : State.STREAMING,
+                awaited.orElse(last.size() + " partitions") + (absent.isEmpty() ? "" : "; no topic yet: " + absent),
                 Optional.of(committer.lag(last)));
     }
 }

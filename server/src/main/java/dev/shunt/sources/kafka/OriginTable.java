@@ -25,11 +25,11 @@ final class OriginTable {
     private final Sink sink;
     private final Target target;
     private final TopicLanes topic;
-    private final boolean isReadAgain;
     private final AbsentFields absent;
     private final RowWriter writer;
     private final Holes holes;
     private final Snapshots snapshots;
+    private final SnapshotOverlap overlap;
     private final TableChanges changes;
     /** Those that have been taken, and not yet given to the sink. */
     private final List<Change> staged = new ArrayList<>();
@@ -38,9 +38,12 @@ final class OriginTable {
 
     private long stagedBytes;
     private boolean isCatchingUp;
-    private boolean mayRepeat;
+    /** Until it has caught up. */
+    private boolean isReadAgain;
+
     private Optional<Halt> flaw = Optional.empty();
-    private SnapshotShare share = new SnapshotShare();
+    /** How many it has had of the last complete snapshot. */
+    private long snapshotRows;
     /** About how many rows the changes since the last complete snapshot began have left, committed or not. */
     private long rowsLeft;
     /** Whether there were any as that snapshot began. */
@@ -54,7 +57,9 @@ final class OriginTable {
             Offsets.Topic start,
             boolean isReadAgain,
             Holes holes,
-            Snapshots snapshots) {
+            Snapshots snapshots,
+            SnapshotOverlap overlap) {
+        this.overlap = overlap;
         this.sink = sink;
         this.target = target;
         this.isReadAgain = isReadAgain;
@@ -64,13 +69,7 @@ final class OriginTable {
         absent = new AbsentFields(target, start.name(), isReadAgain, true);
         var decoder = new RecordDecoder(spec, target, absent, false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds);
-        changes = new TableChanges(
-                topic,
-                decoder,
-                !target.hasRowId(),
-                holes,
-                this::stage,
-                why -> spoil(Halt.stopped(why + "; " + TAKE_A_SNAPSHOT)));
+        changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);
     }
 
     Target target() {
@@ -85,8 +84,8 @@ final class OriginTable {
         return changes;
     }
 
-    SnapshotShare share() {
-        return share;
+    boolean isSpoilt() {
+        return flaw.isPresent();
     }
 
     boolean isReadAgain() {
@@ -97,30 +96,15 @@ final class OriginTable {
         return stagedBytes;
     }
 
-    /** @param mayRepeat whether its position lacks the marks by which repeats are told */
-    void beginCatchingUp(boolean mayRepeat) {
-        if (mayRepeat && target.hasRowId()) {
-            throw Halt.stopped(
-                    ("%s has no key, and its position has only offsets, so a change that is sent again could repeat"
-                                    + " a row; run shunt reset-source, which reads the topics again")
-                            .formatted(target.name()));
-        }
-        isCatchingUp = true;
-        this.mayRepeat = mayRepeat;
-        if (isReadAgain) {
+    void beginCatchingUp() {
+        if (isReadAgain && !isCatchingUp) {
             sink.truncate(target);
         }
-    }
-
-    /** No later transaction can have landed in part before the position. */
-    void passPosition() {
-        mayRepeat = false;
+        isCatchingUp = true;
     }
 
     void endCatchingUp() {
         checkCreations();
-        isCatchingUp = false;
-        mayRepeat = false;
         if (!hasItsBeginning()) {
             throw Halt.stopped(
                     ("topic %s has lost its oldest records, and has no complete snapshot after them; have the"
@@ -130,33 +114,47 @@ final class OriginTable {
         } else if (flaw.isPresent()) {
             throw flaw.get();
         }
+        isCatchingUp = false;
+        isReadAgain = false;
     }
 
-    /** Whether some of a transaction's changes may rightly be absent. */
+    /** Whether some of a transaction's changes, or of a snapshot's rows, may rightly be absent. */
     boolean isExcusedFromCounts() {
-        return holes.areOpenIn(topic.name()) || (isCatchingUp && (mayRepeat || flaw.isPresent() || !hasItsBeginning()));
+        return holes.areOpenIn(topic.name()) || flaw.isPresent() || !hasItsBeginning();
     }
 
+    /** For a complete one. */
     void beginSnapshot() {
         changes.beginSnapshot();
-        share = new SnapshotShare();
-        if (snapshots.covers(topic.name())) {
-            staged.clear();
-            unchecked.clear();
-            flaw = Optional.empty();
-            absent.forgetRows();
-            sink.truncate(target);
-            hadRows |= rowsLeft > 0;
-            rowsLeft = 0;
-        }
+        snapshotRows = 0;
+        staged.clear();
+        unchecked.clear();
+        flaw = Optional.empty();
+        absent.forgetRows();
+        sink.truncate(target);
+        hadRows |= rowsLeft > 0;
+        rowsLeft = 0;
     }
 
-    /** @param isBlank whether no table of the source had a row in it, as in one that was narrowed by settings that are gone */
+    /** How many rows of the last complete snapshot are yet to come. */
+    long lackingRows() {
+        // Compaction leaves no hole where it has taken all of a partition's oldest records.
+        boolean wasCompacted =
+                isReadAgain && topic.hasLostItsBeginning() && topic.cleanup().keepsEveryKey();
+        return isExcusedFromCounts() || wasCompacted
+                ? 0
+                : Math.max(0, countedRows().orElse(0L) - snapshotRows);
+    }
+
+    /** @param isBlank whether no table of the source had a row in it, as in one that a signal has filtered */
     void endSnapshot(boolean isBlank) {
-        boolean isCommitted = !(isCatchingUp && isReadAgain);
-        hadRows = isBlank
-                && snapshots.covers(topic.name())
-                && ((isCatchingUp && hadRows) || (isCommitted && sink.holdsRows(target)));
+        requireSnapshot();
+        if (lackingRows() > 0
+                || (target.hasRowId() && snapshotRows > countedRows().orElse(0L))) {
+            spoil("topic %s has %d rows of the connector's snapshot, which counts %d"
+                    .formatted(topic.name(), snapshotRows, countedRows().orElse(0L)));
+        }
+        hadRows = isBlank && (isReadAgain ? hadRows : sink.holdsRows(target));
         if (hadRows) {
             spoil(Halt.stopped(
                     ("the connector's snapshot has no row of any of the source's tables, though %s had some; if they"
@@ -166,7 +164,21 @@ final class OriginTable {
         }
     }
 
-    void spoil(Halt why) {
+    /** Nothing tells a table that was created after the last complete snapshot from one that it left out. */
+    void requireSnapshot() {
+        if (countedRows().isEmpty()) {
+            spoil(("the connector's notifications tell of no complete snapshot of %s, so it may lack the rows from"
+                            + " before it was captured")
+                    .formatted(topic.name()));
+        }
+    }
+
+    /** For what a new snapshot mends. */
+    void spoil(String why) {
+        spoil(Halt.stopped(why + "; " + TAKE_A_SNAPSHOT));
+    }
+
+    private void spoil(Halt why) {
         if (!isCatchingUp || why.state() != State.STOPPED) {
             throw why;
         }
@@ -204,20 +216,30 @@ final class OriginTable {
         unchecked.clear();
     }
 
-    boolean hasItsBeginning() {
+    private Optional<Long> countedRows() {
+        return snapshots.lastComplete().map(report -> report.rows().get(topic.name()));
+    }
+
+    /** A snapshot's rows tell nothing of a partition that has none, unless they are too young for retention. */
+    private boolean hasItsBeginning() {
         return !isReadAgain
-                || (snapshots.covers(topic.name())
-                        ? changes.reachesBack() || share.hasItsBeginning(topic, snapshots.sentMillis())
-                        : topic.all().stream().allMatch(lane -> lane.start() == 0));
+                || changes.reachesBack()
+                || (countedRows().filter(counted -> counted <= snapshotRows).isPresent()
+                        && ((snapshotRows > 0 && topic.all().size() == 1)
+                                || topic.cleanup().keeps(snapshots.sentMillis())));
     }
 
     private void stage(Change change) {
         snapshots.note(change);
         if (snapshots.isOfLastComplete(change)) {
-            share.add((Change.SnapshotRow) change.kind());
+            snapshotRows++;
         } else if (change.kind() instanceof Change.SnapshotRow && change.sentMillis() < snapshots.sentMillis()) {
             // A later snapshot has overtaken it.
             return;
+        } else if (flaw.isEmpty() && snapshots.isUncounted(change)) {
+            spoil(("the snapshot at %s has no notifications, so it is from before the connector had the settings"
+                            + " that a source needs, or those have expired")
+                    .formatted(RowWriter.placeOf(change.record())));
         }
         rowsLeft = switch (change.operation()) {
             case "c", "r" -> rowsLeft + 1;
@@ -242,8 +264,12 @@ final class OriginTable {
             if (change.operation().equals("r") && target.hasRowId() && !isOfAReplacement) {
                 throw Halt.stopped("%s has no key, so the partial snapshot at %s would repeat its rows; %s"
                         .formatted(target.name(), RowWriter.placeOf(record), TAKE_A_SNAPSHOT));
-            } else if (effect instanceof Effect.Upsert upsert && isCheckedCreation(change)) {
-                requireNew(upsert.row(), record);
+            } else if (effect instanceof Effect.Upsert upsert && isOfAReplacement) {
+                requireRun(change);
+                overlap.noteRow(change, target, upsert.row());
+            } else if (effect instanceof Effect.Upsert upsert
+                    && change.operation().equals("c")) {
+                requireNew(upsert.row(), change);
             } else if (effect instanceof Effect.Truncate) {
                 absent.forgetRows();
             }
@@ -269,16 +295,26 @@ final class OriginTable {
         }
     }
 
-    private boolean isCheckedCreation(Change change) {
-        return change.operation().equals("c")
-                && !target.hasRowId()
-                && !mayRepeat
-                && !snapshots.mayHaveRowOf(change)
-                && !holes.mayHideOneBefore(change.record());
+    /** Without it, a change could pass a snapshot whose notification is late. */
+    private static void requireRun(Change row) {
+        if (row.run().isEmpty()) {
+            throw Halt.stopped(("the record at %s lacks the header __debezium.context.runId; upgrade Debezium, %s,"
+                            + " or else declare follows = \"topic\"")
+                    .formatted(RowWriter.placeOf(row.record()), TAKE_A_SNAPSHOT));
+        }
     }
 
-    private void requireNew(Object[] row, ConsumerRecord<byte[], byte[]> record) {
-        if (!sink.hasChangedMoreThan(target, row, 0)) {
+    private void requireNew(Object[] row, Change creation) {
+        ConsumerRecord<byte[], byte[]> record = creation.record();
+        if (snapshots.mayHaveRowOf(creation) || holes.mayHideOneBefore(record)) {
+            return;
+        } else if (target.hasRowId()) {
+            if (overlap.mayRepeat(creation, target, row)) {
+                throw Halt.stopped(("%s has no key, and the row at %s was inserted during the snapshot, which has one"
+                                + " just like it; while nothing writes to that table, %s")
+                        .formatted(target.name(), RowWriter.placeOf(record), TAKE_A_SNAPSHOT));
+            }
+        } else if (!sink.hasChangedMoreThan(target, row, 0)) {
             unchecked.put(row, record);
         } else if (sink.hasWritten(target, row)) {
             throw createsAnotherRow(record);
@@ -288,7 +324,7 @@ final class OriginTable {
     private Halt createsAnotherRow(ConsumerRecord<?, ?> record) {
         return Halt.stopped(
                 ("the record at %s creates a row whose key %s has already, so the origin's key is deferrable or"
-                                + " not unique, or a deletion was not sent; mend that, %s")
+                                + " not unique, a deletion was not sent, or the snapshot was not on a new slot; mend that, %s")
                         .formatted(RowWriter.placeOf(record), target.name(), TAKE_A_SNAPSHOT));
     }
 }

@@ -1,11 +1,8 @@
 package dev.shunt.sources.kafka;
 
-import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Tells where PostgreSQL's connector may have dropped changes as it started again. The offset that it saves with a {@code BEGIN} is
@@ -13,27 +10,21 @@ import java.util.stream.Stream;
  * counts only the rest. See journal/bug-debezium-drops-changes-as-it-resumes.md.
  */
 final class Resumes {
-    /** A run's id is a UUID of version 7, which begins with the time of its start. */
-    private static final Pattern TIMED = Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7.*");
-
-    /** The time in which a transaction had begun, and nothing of it had been sent. */
+    /** The time in which a transaction had begun, and nothing of it had been sent for the source's tables. */
     record Pause(String transaction, long fromMillis, long toMillis) {
-        long millis() {
-            return toMillis - fromMillis;
-        }
-
-        boolean sawTheStartOf(String run) {
-            Matcher timed = TIMED.matcher(run);
-            long start = timed.matches() ? Long.parseLong(timed.group(1) + timed.group(2), 16) : 0;
-            return fromMillis < start && start <= toMillis;
+        boolean holds(long millis) {
+            return fromMillis < millis && millis <= toMillis;
         }
     }
 
-    /** An end does not name its run, so the longest pause in an empty transaction is kept until the next change does. */
+    private final NavigableSet<Long> restarts;
+    /** An end does not name its run, and a notification may be late. So this spans the pauses since the last change, which does. */
     private Optional<Pause> unjudged;
 
-    Resumes(Optional<Pause> unjudged) {
+    /** @param restarts see {@link Notifications#restarts}. It grows */
+    Resumes(Optional<Pause> unjudged, NavigableSet<Long> restarts) {
         this.unjudged = unjudged;
+        this.restarts = restarts;
     }
 
     Optional<Pause> unjudged() {
@@ -45,26 +36,38 @@ final class Resumes {
         unjudged = Optional.empty();
     }
 
+    /** The first of the transactions that have been passed, and of which one is now known to have been cut by a restart. */
+    Optional<String> doubtful() {
+        return unjudged.filter(this::sawARestart).map(Pause::transaction);
+    }
+
     /**
-     * The transaction that may lack changes, if any: this one, or an empty one before it.
+     * The transaction that may lack changes, if any: this one, or one that is {@link #doubtful}.
      *
      * @param firsts this one's first change in each table that has any
      */
     Optional<String> judge(Ends.End end, List<Change> firsts) {
         Optional<Pause> own = pauseIn(end, firsts);
-        if (firsts.isEmpty()) {
-            unjudged = Stream.concat(
-                            unjudged.stream(), own.filter(_ -> end.counts().isEmpty()).stream())
-                    .max(Comparator.comparingLong(Pause::millis));
-            return Optional.empty();
-        }
-        List<Pause> pauses = Stream.concat(unjudged.stream(), own.stream()).toList();
-        unjudged = Optional.empty();
-        return pauses.stream()
-                .filter(pause ->
-                        firsts.stream().flatMap(first -> first.run().stream()).anyMatch(pause::sawTheStartOf))
-                .map(Pause::transaction)
-                .findFirst();
+        Optional<String> cut = doubtful()
+                .or(() -> own.filter(pause -> sawARestart(pause) || sawTheRunOf(pause, firsts))
+                        .map(Pause::transaction));
+        Optional<Pause> earlier = unjudged.filter(pause -> restarts.higher(pause.fromMillis) == null);
+        unjudged = earlier.map(first -> new Pause(first.transaction, first.fromMillis, own.orElse(first).toMillis))
+                .or(() -> own)
+                .filter(_ -> firsts.isEmpty());
+        return cut;
+    }
+
+    private boolean sawARestart(Pause pause) {
+        Long restart = restarts.higher(pause.fromMillis);
+        return restart != null && pause.holds(restart);
+    }
+
+    /** The notification of its start may have expired. */
+    private static boolean sawTheRunOf(Pause pause, List<Change> changes) {
+        return changes.stream()
+                .flatMap(change -> change.run().stream())
+                .anyMatch(run -> pause.holds(Change.startOf(run)));
     }
 
     /** Empty if a change from before the earlier commit has come, as that would have been dropped too. */

@@ -1,8 +1,10 @@
 package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.admin.Json;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.InheritedRows;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -27,6 +29,9 @@ final class RowWriter {
     private final RecordDecoder decoder;
     private final Holes holes;
     private final Supplier<RowIds> rowIds;
+    /** Where the source stood, if the table has rows from an earlier release. */
+    private final Optional<Offsets> inheritedAt;
+
     private Optional<Departed> departed = Optional.empty();
 
     RowWriter(Sink sink, Target target, RecordDecoder decoder, Holes holes, Supplier<RowIds> rowIds) {
@@ -35,6 +40,10 @@ final class RowWriter {
         this.decoder = decoder;
         this.holes = holes;
         this.rowIds = rowIds;
+        inheritedAt = sink.record()
+                .inheritance()
+                .flatMap(_ -> sink.record().position().or(sink.record()::positionBeforeReset))
+                .map(json -> Json.read(json, Offsets.class));
     }
 
     static String placeOf(ConsumerRecord<?, ?> record) {
@@ -55,7 +64,25 @@ final class RowWriter {
         if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
             upsert.row()[upsert.row().length - 1] = rowIds.get().of(record.partition(), record.offset());
         }
+        if (inheritedAt.isPresent()) {
+            sink.inheritedRows(target).filter(_ -> isNew(record)).ifPresent(rows -> note(effect, rows));
+        }
         return effect;
+    }
+
+    private boolean isNew(ConsumerRecord<?, ?> record) {
+        return inheritedAt
+                .flatMap(offsets -> offsets.named(record.topic()))
+                .filter(topic -> !topic.landedIn(record.partition()).contains(record.offset()))
+                .isPresent();
+    }
+
+    private static void note(Effect effect, InheritedRows rows) {
+        switch (effect) {
+            case Effect.Upsert upsert -> rows.noteChange(upsert::row);
+            case Effect.Delete delete -> rows.noteChange(delete::key);
+            case Effect.Truncate _ -> rows.noteTruncation();
+        }
     }
 
     void write(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect) {

@@ -1,186 +1,155 @@
 package dev.shunt.sources.kafka;
 
-import dev.shunt.sources.sink.Halt;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Tells a snapshot that has all rows from one that a signal has asked for, which may have any part of them. Their records are alike,
- * so it goes by the connector's settings, and by whether the connector had been streaming.
+ * The connector's snapshots, in their order. It tells one that has all rows from one that a signal has asked for, which may have any
+ * part of them. Their records and notifications are alike, so it goes by the connector's settings, and by whether that had been streaming.
  */
 final class Snapshots {
     /** The origin's clock is read a little before the rows of a snapshot that interrupts the stream. */
     private static final long READING_MILLIS = 1_000;
 
-    /**
-     * @param complete the last snapshot that replaced the rows, or nothing, and {@code sentMillis} when its first record was sent
-     * @param partial the last that did not
-     * @param overlapMillis by the origin's clock, up to when a change may create a row that a snapshot has brought already
-     * @param run the connector's, as of the last record
-     * @param lastSentMillis when the last end or snapshot that has landed was sent
-     */
-    record Seen(
-            String complete,
-            long sentMillis,
-            String partial,
-            long overlapMillis,
-            String run,
-            long lastSentMillis,
-            Watched watched) {
-        static final Seen NONE = new Seen("", 0, "", 0, "", 0, new Watched("", 0));
+    enum Extent {
+        COMPLETE,
+        PARTIAL,
+        UNKNOWN
     }
 
-    /** Up to this time the connector's other topics hold no complete snapshot that was missed, and this was its run then. */
-    record Watched(String run, long millis) {
-        boolean isFollowedByTheRunOf(Change change) {
-            return change.sentMillis() > millis
-                    && change.run().filter(other -> !other.equals(run)).isPresent();
-        }
+    /**
+     * @param complete the last snapshot that replaced the rows
+     * @param judgedMillis by the connector's clock, the end of the last of any kind that has been begun here
+     * @param overlapMillis by the origin's clock, up to when a change may create a row that a snapshot has brought already
+     * @param run the connector's, as of the last record
+     * @param heardMillis see {@link Notifications#heardMillis}
+     */
+    record Seen(
+            Optional<SnapshotReport.Span> complete,
+            long judgedMillis,
+            long overlapMillis,
+            String run,
+            long heardMillis) {
+        static final Seen NONE = new Seen(Optional.empty(), 0, 0, "", 0);
     }
 
     private final Map<String, String> settings;
-    private String complete;
-    private long sentMillis;
-    private String partial;
+    private final Collection<String> followed;
+    private final Notifications notifications;
+    private Optional<SnapshotReport.Span> complete;
+    private long judgedMillis;
     private long overlapMillis;
     private String run;
-    private long lastSentMillis;
-    private Watched watched;
-    private boolean wasFoundLate;
-    /** Those that were sent up to then were judged by an earlier run. */
-    private final long judgedMillis;
 
-    Snapshots(Map<String, String> settings, Seen seen) {
+    /** @param followed the topics of the source's tables */
+    Snapshots(Map<String, String> settings, Collection<String> followed, Notifications notifications, Seen seen) {
         this.settings = settings;
+        this.followed = followed;
+        this.notifications = notifications;
         complete = seen.complete;
-        sentMillis = seen.sentMillis;
-        partial = seen.partial;
+        judgedMillis = seen.judgedMillis;
         overlapMillis = seen.overlapMillis;
         run = seen.run;
-        lastSentMillis = seen.lastSentMillis;
-        watched = seen.watched;
-        judgedMillis = seen.lastSentMillis;
     }
 
     Seen seen() {
-        return new Seen(complete, sentMillis, partial, overlapMillis, run, lastSentMillis, watched);
+        return new Seen(complete, judgedMillis, overlapMillis, run, notifications.heardMillis());
     }
 
-    Watched watched() {
-        return watched;
+    /** The first that has not been begun here. */
+    Optional<SnapshotReport> next() {
+        return notifications.firstAfter(judgedMillis);
     }
 
-    /** No complete snapshot that was missed lies before this change. */
-    void noteWatched(Change change) {
-        if (change.sentMillis() > watched.millis) {
-            watched = new Watched(change.run().orElse(watched.run), change.sentMillis());
-        }
+    /** Empty if there has been none, or its notifications have expired. */
+    Optional<SnapshotReport> lastComplete() {
+        return complete.flatMap(notifications::reportOf);
     }
 
-    /** Whether an end that was sent after the last complete one began has landed already. */
-    boolean wasFoundLate() {
-        return wasFoundLate;
+    boolean hasCompleteSince(long millis) {
+        return complete.filter(span -> span.fromMillis() > millis).isPresent();
     }
 
-    /** Whether the connector is known to have got past its first snapshot. */
-    boolean hasBegun() {
-        return lastSentMillis > 0;
-    }
-
-    /** When the last complete one began. */
+    /** When the last complete one began, or 0. */
     long sentMillis() {
-        return sentMillis;
+        return complete.map(SnapshotReport.Span::sentMillis).orElse(0L);
     }
 
     boolean isOfLastComplete(Change change) {
-        return change.kind() instanceof Change.SnapshotRow row && row.snapshot().equals(complete);
+        return complete.isPresent() && complete.get().holds(change);
     }
 
-    /** Whether this is the row of a snapshot that has yet to be judged. */
-    boolean isNew(Change change) {
-        return change.kind() instanceof Change.SnapshotRow row
-                && !row.snapshot().equals(complete)
-                && !row.snapshot().equals(partial)
-                && change.sentMillis() > Math.max(sentMillis, judgedMillis);
+    /** Whether this is a row of the {@link #next} snapshot or a later one. */
+    boolean isAhead(Change change) {
+        return change.kind() instanceof Change.SnapshotRow(long readMillis)
+                && next().filter(report -> report.span().fromMillis() <= readMillis)
+                        .isPresent();
     }
 
-    /** Judges a snapshot by its first row. True if it is complete. */
-    boolean begin(Change first) {
-        String id = ((Change.SnapshotRow) first.kind()).snapshot();
-        boolean isComplete = isComplete(first);
-        if (isComplete) {
-            complete = id;
-            sentMillis = first.sentMillis();
-            wasFoundLate = lastSentMillis > sentMillis;
-            noteWatched(first);
-            note(first);
-        } else {
-            partial = id;
+    /** Whether a notification that was sent before this has yet to come. Each run of the connector begins with one. */
+    boolean isUnannounced(Change change) {
+        long heard = notifications.heardMillis();
+        if (change.kind() instanceof Change.SnapshotRow(long readMillis)) {
+            return readMillis > heard && !isAhead(change);
         }
-        return isComplete;
+        return change.run()
+                .filter(other -> !other.equals(run) && Change.startOf(other) > heard)
+                .isPresent();
+    }
+
+    /** For a record that is neither {@link #isAhead} nor {@link #isUnannounced}: whether its snapshot has no notifications. */
+    boolean isUncounted(Change change) {
+        return change.kind() instanceof Change.SnapshotRow(long readMillis) && readMillis > judgedMillis;
+    }
+
+    /** @param row one of its own, if any is at hand */
+    Extent extentOf(SnapshotReport report, Optional<Change> row) {
+        if (row.isPresent()) {
+            return extentBy(row.get());
+        } else if (!takesSignals()) {
+            return Extent.COMPLETE;
+        } else if (followed.stream().anyMatch(topic -> report.rows().getOrDefault(topic, 0L) > 0)) {
+            return complete.isEmpty() && run.isEmpty() ? Extent.COMPLETE : Extent.UNKNOWN;
+        }
+        // If it is not, the source stops all the same rather than delete a row for it.
+        return report.rows().keySet().containsAll(followed) ? Extent.COMPLETE : Extent.PARTIAL;
+    }
+
+    void begin(SnapshotReport report, Extent extent) {
+        judgedMillis = report.span().toMillis();
+        if (extent == Extent.COMPLETE) {
+            complete = Optional.of(report.span());
+        }
     }
 
     void note(Change change) {
         change.run().ifPresent(last -> run = last);
-        if (change.run().orElse("").equals(watched.run)) {
-            noteWatched(change);
-        }
         if (change.kind() instanceof Change.SnapshotRow) {
             overlapMillis =
                     Math.max(overlapMillis, change.writtenMillis() + (isOfLastComplete(change) ? 0 : READING_MILLIS));
-            noteSent(change.sentMillis());
         }
-    }
-
-    /** For rows that are taken to be right, whichever snapshots there have been. */
-    void adopt() {
-        noteSent(1);
-        watched = new Watched("", System.currentTimeMillis());
-    }
-
-    void noteSent(long millis) {
-        lastSentMillis = Math.max(lastSentMillis, millis);
     }
 
     boolean mayHaveRowOf(Change creation) {
         return creation.writtenMillis() <= overlapMillis;
     }
 
-    /** Whether a complete one has all rows of this topic's table. */
-    boolean covers(String topic) {
-        String table = topic.substring(
-                Math.min(topic.length(), settings.get("topic.prefix").length() + 1));
-        return listed("snapshot.select.statement.overrides").noneMatch(table::equalsIgnoreCase)
-                && (listed("snapshot.include.collection.list").findAny().isEmpty()
-                        || listed("snapshot.include.collection.list")
-                                .anyMatch(pattern -> Pattern.compile(pattern, Pattern.CASE_INSENSITIVE)
-                                        .matcher(table)
-                                        .matches()));
+    private Extent extentBy(Change row) {
+        if (row.run().filter(run::equals).isPresent()) {
+            return Extent.PARTIAL;
+        } else if (row.source().has("lsn")) {
+            // If it knows of an earlier commit, it has its offsets, and only a signal makes it take another.
+            return row.source().path("sequence").asText().startsWith("[null") ? Extent.COMPLETE : Extent.PARTIAL;
+        }
+        return !takesSignals() || run.isEmpty() ? Extent.COMPLETE : Extent.UNKNOWN;
     }
 
-    boolean takesSignals() {
+    private boolean takesSignals() {
         return listed("signal.data.collection").findAny().isPresent()
                 || listed("signal.enabled.channels").anyMatch(channel -> !channel.equals("source"));
-    }
-
-    boolean isComplete(Change first) {
-        if (first.run().filter(run::equals).isPresent()) {
-            return false;
-        } else if (!takesSignals() || first.source().path("sequence").asText().startsWith("[null")) {
-            return true;
-        } else if (first.source().has("lsn") && listed("snapshot.mode").allMatch("initial"::equalsIgnoreCase)) {
-            // It knows of an earlier commit, so it has its offsets, and only a signal makes it take another.
-            return false;
-        } else if (!hasBegun()) {
-            return true;
-        }
-        throw Halt.stopped(("nothing tells whether the snapshot at %s has all rows, as the connector takes signals;"
-                        + " unset signal.data.collection and signal.enabled.channels until it has landed, but if a signal"
-                        + " asked for it, have the connector take a complete one first, and run shunt reset-source")
-                .formatted(RowWriter.placeOf(first.record())));
     }
 
     private Stream<String> listed(String setting) {

@@ -183,9 +183,7 @@ final class TableChanges {
     /** How many of this transaction's changes are yet to come. */
     long lacking(Ends.End end) {
         long lacking = end.counts().getOrDefault(topic.name(), 0L) - counted;
-        boolean hasMore = first(change -> change.kind() instanceof Change.Logged logged
-                        && logged.transaction().equals(end.transaction()))
-                .isPresent();
+        boolean hasMore = first(change -> change.isOf(end)).isPresent();
         return Math.max(lacking, hasMore ? 1 : 0);
     }
 

@@ -43,6 +43,20 @@ final class TopicLanes {
         return lanes;
     }
 
+    /** For a topic whose order counts, and which must therefore have one partition. */
+    Optional<Lane> only(String contents) {
+        if (lanes.size() > 1) {
+            throw Halt.stopped(("topic %s has %d partitions, and so does not tell the order of %s; create it again"
+                            + " with one, %s")
+                    .formatted(name(), lanes.size(), contents, OriginTable.TAKE_A_SNAPSHOT));
+        }
+        return lanes.isEmpty() ? Optional.empty() : Optional.of(lanes.getFirst());
+    }
+
+    boolean hasLostItsBeginning() {
+        return lanes.stream().anyMatch(lane -> lane.start() > 0);
+    }
+
     TopicAdmin.Cleanup cleanup() {
         return cleanup.orElseThrow();
     }

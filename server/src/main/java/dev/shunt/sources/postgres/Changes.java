@@ -1,6 +1,7 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.sources.sink.InheritedRows;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -147,13 +148,16 @@ final class Changes {
                         });
             }
             case PgOutputMessage.Insert(long oid, Tuple row) -> change(oid, "insert", row, table -> insert(table, row));
-            case PgOutputMessage.Update update ->
+            case PgOutputMessage.Update update -> {
+                update.old().ifPresent(old -> noteChange(update.oid(), old));
                 change(update.oid(), "update", update.row(), table -> update(table, update));
+            }
             case PgOutputMessage.Delete(long oid, Tuple old) ->
                 change(oid, "delete", old, table -> sink.add(table.target.delete(table.layout.key(old))));
             case PgOutputMessage.Truncate(List<Long> oids) -> {
                 described = Optional.empty();
                 oids.forEach(this::requireNoAncestor);
+                oids.forEach(oid -> inheritedRows(oid).ifPresent(InheritedRows::noteTruncation));
                 oids.forEach(oid -> followed(oid).ifPresent(table -> {
                     if (isApplying) {
                         sink.truncate(table.target);
@@ -193,6 +197,21 @@ final class Changes {
                 .filter(table -> current.commitLsn() >= Math.max(start.lsn(), table.copiedAt));
     }
 
+    /** They hear also of the changes that a new copy holds, which explain why it differs from them. */
+    private Optional<InheritedRows> inheritedRows(long oid) {
+        return Optional.ofNullable(tables.get(oid))
+                .filter(_ -> current.commitLsn() >= start.lsn())
+                .flatMap(table -> sink.inheritedRows(table.target));
+    }
+
+    private void noteChange(long oid, Tuple row) {
+        if (sink.record().inheritance().isPresent()) {
+            inheritedRows(oid)
+                    .ifPresent(
+                            rows -> rows.noteChange(() -> tables.get(oid).layout.key(row)));
+        }
+    }
+
     /** An ancestor that was in the publication for a while leaves no trace in the catalog. */
     private void requireNoAncestor(long oid) {
         for (Target target : descendants.getOrDefault(oid, List.of())) {
@@ -207,6 +226,7 @@ final class Changes {
 
     private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
         requireNoAncestor(oid);
+        noteChange(oid, tuple);
         changeNumber++;
         Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
         described = Optional.empty();

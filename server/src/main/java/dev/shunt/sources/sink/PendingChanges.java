@@ -99,6 +99,11 @@ final class PendingChanges implements AutoCloseable {
                         own.rows(new byte[0], all.size()).forEach(row -> add(RowChange.delete(table, row.getKey()))));
     }
 
+    /** Whether a commit may write to the table. */
+    boolean writes(StoreId table) {
+        return whole.rows > 0 && all.changesOf(table).isPresent();
+    }
+
     /** The last change of the same key as this one. */
     Optional<RowChange> latestLike(RowChange change) {
         return all.changesOf(change.table())

@@ -10,7 +10,10 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.value.RowCursor;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ public final class Sink implements AutoCloseable {
     private final Consumer<ReaderActivity> observer;
     private final Catalog catalog;
     private final Map<String, Target> targets = new LinkedHashMap<>();
+    private final Map<Target, InheritedRows> inherited = new HashMap<>();
     private final Optional<Rejects> rejects;
     private final LagClock clock;
     private Register.Entry entry;
@@ -66,7 +70,21 @@ public final class Sink implements AutoCloseable {
 
     /** Fences every earlier run. After this, the position is known to be the newest. */
     public void claim() {
+        requireNoObjection();
         write(record(), batch);
+    }
+
+    private void requireNoObjection() {
+        record().inheritance().flatMap(Inheritance::objection).ifPresent(why -> {
+            throw Halt.stopped(why);
+        });
+    }
+
+    /** Present until this table's rows from an earlier release have been read again. */
+    public Optional<InheritedRows> inheritedRows(Target target) {
+        return record().inheritance()
+                .filter(rows -> rows.tables().contains(target.id()))
+                .map(_ -> inherited.computeIfAbsent(target, _ -> new InheritedRows(target, scratchMap())));
     }
 
     /** The most that a reader may take in as one record. It is copied a few times before it is found to be too large a row. */
@@ -329,10 +347,37 @@ public final class Sink implements AutoCloseable {
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
+        requireNoObjection();
+        Optional<Inheritance> left = record().inheritance().flatMap(this::settle);
         write(
-                record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale),
+                record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale)
+                        .with(left),
                 batch);
         rollBack();
+    }
+
+    /** Gives what is left of it after this commit, or stops the source for good if that would lose some of its rows. */
+    private Optional<Inheritance> settle(Inheritance inheritance) {
+        var left = new HashSet<>(inheritance.tables());
+        var lost = new ArrayList<String>();
+        for (Target target : targets.values()) {
+            if (!record().spec().tables().containsKey(target.name())) {
+                left.remove(target.id());
+            } else if (batch.writes(target.table().store().id()) && left.remove(target.id())) {
+                inheritedRows(target)
+                        .flatMap(rows -> rows.lostBy(batch, committed()))
+                        .ifPresent(lost::add);
+            }
+        }
+        if (lost.isEmpty()) {
+            return Inheritance.of(left);
+        }
+        Halt stop = Halt.stopped("rows from an earlier release differ from the origin's, and clients may have written"
+                + " them; copy what you need to a table of your own, and run shunt reset-source to replace them: "
+                + String.join("; ", lost));
+        rollBack();
+        write(record().with(Optional.of(new Inheritance(inheritance.tables(), Optional.of(stop.getMessage())))), batch);
+        throw stop;
     }
 
     /** Drops all that has been added since the last commit. */
@@ -378,6 +423,8 @@ public final class Sink implements AutoCloseable {
     @Override
     public void close() {
         batch.close();
+        inherited.values().forEach(InheritedRows::close);
+        inherited.clear();
         releaseSnapshot();
     }
 

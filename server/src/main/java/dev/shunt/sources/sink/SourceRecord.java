@@ -27,6 +27,8 @@ import java.util.stream.Collectors;
  * @param positionBeforeReset until there is a position again, the last one, which tells whether records were lost
  * @param inexactColumns by {@link Target#id}. They outlast a reset, as a Kafka source's old rows may
  * @param connectorSettings present if the connector passed when it was last asked: those of its settings that a reader needs, none of them secret
+ * @param connectorFailedAtMillis when this connector was last seen to lack a setting. It outlasts a reset
+ * @param inheritance present until all tables that an earlier release wrote have been read again
  */
 public record SourceRecord(
         long revision,
@@ -41,7 +43,9 @@ public record SourceRecord(
         Optional<StaleRows> staleRows,
         Optional<String> positionBeforeReset,
         Optional<Map<Integer, InexactColumns>> inexactColumns,
-        Optional<Map<String, String>> connectorSettings) {
+        Optional<Map<String, String>> connectorSettings,
+        Optional<Long> connectorFailedAtMillis,
+        Optional<Inheritance> inheritance) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
@@ -65,6 +69,8 @@ public record SourceRecord(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(Map.of()),
+                Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -73,113 +79,79 @@ public record SourceRecord(
     }
 
     public SourceRecord declare(SourceSpec next) {
-        return new SourceRecord(
-                revision + 1,
-                next,
-                false,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                columnNames,
-                currentAtMillis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                connectorSettings.filter(
-                        _ -> next.kafka().equals(spec.kafka()) && next.tables().equals(spec.tables())));
+        var draft = new RecordDraft(this);
+        draft.revision++;
+        draft.spec = next;
+        draft.removed = false;
+        draft.connectorSettings = connectorSettings.filter(
+                _ -> next.kafka().equals(spec.kafka()) && next.tables().equals(spec.tables()));
+        draft.connectorFailedAtMillis =
+                connectorFailedAtMillis.filter(_ -> connectorOf(next).equals(connectorOf(spec)));
+        return draft.finish();
+    }
+
+    private static Optional<String> connectorOf(SourceSpec source) {
+        return source.kafka().flatMap(SourceSpec.Kafka::connector);
     }
 
     public SourceRecord remove() {
-        return new SourceRecord(
-                revision + 1,
-                spec,
-                true,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                columnNames,
-                currentAtMillis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.revision++;
+        draft.removed = true;
+        return draft.finish();
     }
 
     public SourceRecord reset() {
-        return new SourceRecord(
-                revision + 1,
-                spec,
-                removed,
-                Optional.empty(),
-                true,
-                0,
-                0,
-                Map.of(),
-                currentAtMillis,
-                staleRows.filter(_ -> spec.kafka().isPresent()),
-                position.or(() -> positionBeforeReset),
-                inexactColumns,
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.revision++;
+        draft.position = Optional.empty();
+        draft.wasReset = true;
+        draft.changes = 0;
+        draft.rejected = 0;
+        draft.columnNames = Map.of();
+        draft.staleRows = staleRows.filter(_ -> spec.kafka().isPresent());
+        draft.positionBeforeReset = position.or(() -> positionBeforeReset);
+        draft.inheritance = inheritance.filter(rows -> rows.objection().isEmpty());
+        return draft.finish();
     }
 
     /**
-     * For rows that may be wrong. The position stays, and every column counts as just added. So the tables are copied or their topics read
-     * again, out of sight, and the source stops instead if a topic has lost its oldest records.
+     * For rows that an earlier release wrote. The position stays, and every column counts as just added. So the tables are copied or their topics read
+     * again, out of sight, and the source stops instead if a topic has lost its oldest records, or if that would cost some of the {@link Inheritance}.
      */
     public SourceRecord toBeReadAgain() {
         var unread = new HashMap<>(columnNames);
         unread.replaceAll((_, _) -> Map.of());
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                unread,
-                currentAtMillis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.columnNames = unread;
+        draft.inheritance = Inheritance.of(columnNames.keySet());
+        return draft.finish();
     }
 
     public SourceRecord withConnectorSettings(Optional<Map<String, String>> checked) {
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                columnNames,
-                currentAtMillis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                checked);
+        var draft = new RecordDraft(this);
+        draft.connectorSettings = checked;
+        return draft.finish();
+    }
+
+    public SourceRecord withFailedConnector(long atMillis) {
+        var draft = new RecordDraft(this);
+        draft.connectorSettings = Optional.empty();
+        draft.connectorFailedAtMillis = connectorOf(spec).map(_ -> atMillis);
+        return draft.finish();
+    }
+
+    SourceRecord with(Optional<Inheritance> left) {
+        var draft = new RecordDraft(this);
+        draft.inheritance = left;
+        return draft.finish();
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
     public <P> SourceRecord translate(Class<P> type, UnaryOperator<P> translation) {
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                positionAs(type).map(translation).map(Json::write),
-                wasReset,
-                changes,
-                rejected,
-                columnNames,
-                currentAtMillis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.position = positionAs(type).map(translation).map(Json::write);
+        return draft.finish();
     }
 
     /** The same, with all else put in those terms. {@code tables} has them by their ids in the cluster that was saved. */
@@ -192,20 +164,13 @@ public record SourceRecord(
                 names.put(ids.get(former), bySlot(columnNames.get(former).values(), table));
             }
         });
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                names,
-                currentAtMillis,
-                staleRows.map(stale -> stale.renumber(ids)),
-                positionBeforeReset,
-                inexactColumns.map(byTable -> Target.renumber(byTable, ids)),
-                Optional.empty());
+        var draft = new RecordDraft(this);
+        draft.columnNames = names;
+        draft.staleRows = staleRows.map(stale -> stale.renumber(ids));
+        draft.inexactColumns = inexactColumns.map(byTable -> Target.renumber(byTable, ids));
+        draft.connectorSettings = Optional.empty();
+        draft.inheritance = inheritance.map(rows -> rows.renumber(ids));
+        return draft.finish();
     }
 
     /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
@@ -232,37 +197,23 @@ public record SourceRecord(
     }
 
     SourceRecord currentAt(long millis) {
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                position,
-                wasReset,
-                changes,
-                rejected,
-                columnNames,
-                millis,
-                staleRows,
-                positionBeforeReset,
-                inexactColumns,
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.currentAtMillis = millis;
+        return draft.finish();
     }
 
     SourceRecord advance(
             Object next, long moreChanges, long moreRejected, Collection<Target> targets, StaleRows stale) {
-        return new SourceRecord(
-                revision,
-                spec,
-                removed,
-                Optional.of(Json.write(next)),
-                false,
-                changes + moreChanges,
-                rejected + moreRejected,
-                targets.stream().collect(Collectors.toMap(Target::id, Target::originNames)),
-                currentAtMillis,
-                Optional.of(stale).filter(_ -> !stale.keys().isEmpty()),
-                Optional.empty(),
-                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns))),
-                connectorSettings);
+        var draft = new RecordDraft(this);
+        draft.position = Optional.of(Json.write(next));
+        draft.wasReset = false;
+        draft.changes += moreChanges;
+        draft.rejected += moreRejected;
+        draft.columnNames = targets.stream().collect(Collectors.toMap(Target::id, Target::originNames));
+        draft.staleRows = Optional.of(stale).filter(_ -> !stale.keys().isEmpty());
+        draft.positionBeforeReset = Optional.empty();
+        draft.inexactColumns =
+                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns)));
+        return draft.finish();
     }
 }

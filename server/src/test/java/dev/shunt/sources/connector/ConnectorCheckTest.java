@@ -25,6 +25,10 @@ class ConnectorCheckTest {
             plugin.name=pgoutput
             provide.transaction.metadata=true
             skipped.operations=none
+            notification.enabled.channels=log, sink
+            notification.sink.topic.name=notes
+            heartbeat.interval.ms=5000
+            heartbeat.action.query=TRUNCATE heartbeats
             interval.handling.mode=string
             publish.via.partition.root=true
             value.converter=org.apache.kafka.connect.json.JsonConverter
@@ -46,6 +50,11 @@ class ConnectorCheckTest {
             snapshot.mode=no_data                             | set snapshot.mode=initial.
             snapshot.mode=always                              | set snapshot.mode=initial.
             snapshot.max.threads=4                            | set snapshot.max.threads=1.
+            notification.enabled.channels=log                 | set notification.enabled.channels=sink.
+            heartbeat.interval.ms=0                           | set heartbeat.interval.ms=1000.
+            heartbeat.action.query=                           | set heartbeat.action.query=SELECT
+            snapshot.include.collection.list=public.other     | let public.orders through snapshot.include.collection.list
+            snapshot.select.statement.overrides=public.orders | take public.orders out of snapshot.select.statement.overrides
             errors.tolerance=sesame                           | set errors.tolerance=none.
             transforms=flat                                   | remove transforms.
             column.mask.hash.SHA-256.with.salt.sesame=a.b.c   | remove column.mask.hash.SHA-256.with.salt.
