@@ -21,7 +21,6 @@ import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.Zone;
 import dev.shunt.value.ZonedTimestamp;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -118,32 +117,30 @@ final class TimeFunctions {
                 .takes("text, timestamptz, text -> numeric")
                 .by(o -> o.inZone((a, zone) -> Instants.extract((String) a[0], (ZonedTimestamp) a[1], zone)))
                 .takes("text, timestamptz -> numeric")
-                .as((typing, a) -> constantText(a.getFirst())
-                        .map(Texts::lower)
-                        .filter(field -> !field.startsWith("timezone"))
-                        .map(field -> typing.call(
-                                Function.EXTRACT,
-                                a.getFirst(),
-                                local(field.equals("epoch") ? IN_UTC : typing, a.getLast())))
-                        .orElseGet(() -> typing.call(Function.EXTRACT, typing.withZone(a))))
+                .as((typing, a) -> fieldOfInstant(Function.EXTRACT, typing, a))
                 .neverFailsFor(1);
     }
 
     static FunctionDescriptor datePart() {
         return function()
                 .takes("text, T -> float8", Kind.TIMESTAMP, Kind.TIME, Kind.INTERVAL)
-                .by(o -> o.prepared(
-                        0, name -> DateFields.extractor(name, o.kind(1)).andThen(BigDecimal::doubleValue)::apply))
+                .by(o -> o.prepared(0, name -> DateFields.approximator(name, o.kind(1))::apply))
                 .takes("text, date -> float8")
                 .as((typing, a) -> typing.call(Function.DATE_PART, a.getFirst(), local(typing, a.getLast())))
+                .takes("text, timestamptz, text -> float8")
+                .by(o -> o.inZone((a, zone) -> Instants.datePart((String) a[0], (ZonedTimestamp) a[1], zone)))
                 .takes("text, timestamptz -> float8")
-                .as((typing, a) -> {
-                    Expression exact = typing.call(Function.EXTRACT, a);
-                    return exact instanceof Call call && call.arguments().size() == 2
-                            ? typing.call(Function.DATE_PART, call.arguments())
-                            : typing.cast(exact, Type.DOUBLE);
-                })
+                .as((typing, a) -> fieldOfInstant(Function.DATE_PART, typing, a))
                 .neverFailsFor(1);
+    }
+
+    private static Expression fieldOfInstant(Function function, Typing typing, List<Expression> a) {
+        return constantText(a.getFirst())
+                .map(Texts::lower)
+                .filter(field -> !field.startsWith("timezone"))
+                .map(field -> typing.call(
+                        function, a.getFirst(), local(field.equals("epoch") ? IN_UTC : typing, a.getLast())))
+                .orElseGet(() -> typing.call(function, typing.withZone(a)));
     }
 
     static FunctionDescriptor age() {

@@ -69,6 +69,40 @@ public final class DateFields {
                 : ofDay(days -> calendarField(days, unit));
     }
 
+    /** For {@code date_part}. PostgreSQL computes that in doubles, and so rounds at each of these steps. */
+    public static Function<Object, Double> approximator(String name, Kind kind) {
+        Function<Object, BigDecimal> exact = extractor(name, kind);
+        return switch (name.toLowerCase(Locale.ROOT)) {
+            case "epoch" -> DateFields::approximateEpoch;
+            case "julian" ->
+                value -> Gregorian.daysOf((Timestamp) value)
+                        + JULIAN_DAY_OF_EPOCH
+                        + inUnitsOf(Gregorian.timeOf((Timestamp) value), 1e6) / SECONDS_PER_DAY;
+            default ->
+                exact.andThen(
+                        isWhole(name)
+                                ? BigDecimal::doubleValue
+                                : field -> inUnitsOf(field.unscaledValue().longValue(), Math.pow(10, field.scale())));
+        };
+    }
+
+    /** The whole seconds and the rest are converted apart. */
+    private static double inUnitsOf(long micros, double microsPerUnit) {
+        long rest = micros % 1_000_000;
+        return (micros - rest) / microsPerUnit + rest / microsPerUnit;
+    }
+
+    private static double approximateEpoch(Object value) {
+        if (value instanceof Interval(int months, int days, long micros)) {
+            long years = months / 12;
+            return micros / 1e6
+                    + (double) (years * SECONDS_PER_YEAR)
+                    + (double) (months % 12 * SECONDS_PER_DAY * Interval.DAYS_PER_MONTH)
+                    + (double) (days * SECONDS_PER_DAY);
+        }
+        return (value instanceof Time time ? time.micros() : ((Timestamp) value).micros()) / 1e6;
+    }
+
     /** Whether it is one of the fields, such as the day of the week, that are no unit but the same all day. */
     public static boolean followsFromTheDay(String name) {
         return weekOrYearField(name.toLowerCase(Locale.ROOT)).isPresent();

@@ -46,6 +46,14 @@ public final class Instants {
         };
     }
 
+    public static double datePart(String field, ZonedTimestamp instant, Zone zone) {
+        String name = Texts.lower(field);
+        return name.startsWith("timezone")
+                ? extract(field, instant, zone).doubleValue()
+                : DateFields.approximator(field, Kind.TIMESTAMP)
+                        .apply((name.equals("epoch") ? Zone.UTC : zone).toLocal(instant));
+    }
+
     /** From seconds since 1970. PostgreSQL rounds after it has moved them to its own zero, the year 2000. */
     public static ZonedTimestamp ofEpoch(double seconds) {
         if (Double.isInfinite(seconds)) {
