@@ -76,6 +76,21 @@ CREATE VIEW ages AS SELECT id, at <= now() AS is_past, now() AS seen FROM events
     }
 
     @Test
+    void aViewThatFailsThroughAFormulaOfTheTimeIsNotFresh(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply(
+                    TABLE + VIEWS + "CREATE VIEW rates AS SELECT id, 100 / (at > now())::int AS rate FROM events;");
+            Postgres.execute(shunt, "INSERT INTO events VALUES (1, '2000-01-01')");
+            eventually(() -> assertThat(states(shunt)).containsExactly(List.of("fresh"), List.of("failed")));
+            assertThat(cluster.shunt("status").out()).contains("in a formula that uses the time: rates.");
+
+            Postgres.execute(shunt, "UPDATE events SET at = '2999-01-01'");
+            eventually(() -> assertThat(states(shunt)).containsOnly(List.of("fresh")));
+        }
+    }
+
+    @Test
     void theFirstClockTicksWhileItIsHeld(@TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, 1);
                 Connection shunt = cluster.connect(0)) {
@@ -114,5 +129,14 @@ CREATE VIEW ages AS SELECT id, at <= now() AS is_past, now() AS seen FROM events
             }
         }
         throw new AssertionError("The clock stopped at " + seen);
+    }
+
+    private static List<List<String>> states(Connection shunt) {
+        try {
+            return Postgres.query(
+                    shunt, "SELECT state FROM shunt.freshness WHERE name IN ('ages', 'rates') ORDER BY name");
+        } catch (SQLException e) {
+            throw new AssertionError(e);
+        }
     }
 }

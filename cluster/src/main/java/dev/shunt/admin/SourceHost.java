@@ -17,6 +17,9 @@ public interface SourceHost {
     /** Takes those of the live version, and the age of the oldest commit that cannot be read yet. Does not block. */
     List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor);
 
+    /** The live views in which a formula over the time failed when it last looked. Does not block. */
+    List<StatusApi.FailingViews> failingByTime(Catalog live);
+
     /** For each table that only a source may write, that source. Does not block. */
     Map<String, String> followedTables(Catalog live);
 

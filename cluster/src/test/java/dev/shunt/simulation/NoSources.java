@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
@@ -20,6 +21,11 @@ final class NoSources implements SourceHost {
 
     @Override
     public List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
+        return List.of();
+    }
+
+    @Override
+    public List<StatusApi.FailingViews> failingByTime(Catalog live) {
         return List.of();
     }
 

@@ -8,6 +8,7 @@ import dev.shunt.admin.SourceApi.SourceChanges;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
@@ -42,7 +43,7 @@ public final class Sources implements SourceHost {
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
     private final Supplier<Catalog> withClock;
-    private Optional<Ticker> ticker = Optional.empty();
+    private volatile Optional<Ticker> ticker = Optional.empty();
 
     /** {@code sourceOffsets} and {@code withClock} are those of this node's ledger. */
     public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets, Supplier<Catalog> withClock) {
@@ -92,6 +93,11 @@ public final class Sources implements SourceHost {
                         .flatMap(runner -> runner.status(catalog, dataflow, unpublishedFor))
                         .stream())
                 .toList();
+    }
+
+    @Override
+    public List<StatusApi.FailingViews> failingByTime(Catalog live) {
+        return ticker.map(clock -> clock.formulas().failing(live)).orElse(List.of());
     }
 
     @Override

@@ -34,10 +34,12 @@ final class Ticker implements AutoCloseable {
     private final Database database;
     private final Catalog.Writable table;
     private final Thread thread;
+    private final FormulaWatch formulas;
 
     Ticker(Database database, Catalog.Writable table) {
         this.database = database;
         this.table = table;
+        formulas = new FormulaWatch(database);
         thread = Thread.ofVirtual().name("clock").start(this::run);
     }
 
@@ -45,9 +47,14 @@ final class Ticker implements AutoCloseable {
         return table;
     }
 
+    FormulaWatch formulas() {
+        return formulas;
+    }
+
     @Override
     public void close() {
         thread.interrupt();
+        formulas.close();
     }
 
     private void run() {

@@ -116,8 +116,11 @@ public final class Reports {
                         status.publishedPoint()));
         status.awaiting().ifPresent(text::add);
         status.failing()
-                .forEach(group -> text.add("Failed, with %s for the row %s: %s."
-                        .formatted(group.error(), group.row(), String.join(", ", group.views()))));
+                .forEach(group -> text.add("Failed, with %s%s: %s."
+                        .formatted(
+                                group.error(),
+                                group.row().isEmpty() ? "" : " for the row " + group.row(),
+                                String.join(", ", group.views()))));
         status.largeTransaction().ifPresent(progress -> text.add("Meanwhile " + progress + "."));
         status.nodes()
                 .forEach(node -> node.slow()

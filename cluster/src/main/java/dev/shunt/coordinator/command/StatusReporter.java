@@ -103,7 +103,10 @@ final class StatusReporter {
                         .toList(),
                 awaiting(),
                 term.ledger().interim().map(_ -> describeLoad()),
-                FailingRows.in(term.ledger().latest(), catalog));
+                Stream.concat(
+                                FailingRows.in(term.ledger().latest(), catalog).stream(),
+                                term.sources().failingByTime(catalog).stream())
+                        .toList());
     }
 
     private Stream<StatusApi.StaleViews> setAside(ClusterState state) {

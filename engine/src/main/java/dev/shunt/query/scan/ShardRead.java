@@ -115,6 +115,13 @@ public final class ShardRead implements RowCursor {
         }
     }
 
+    /** The error that some row now gives in a formula over the time. It reads no row if there is no such formula that can fail. */
+    public Optional<SqlException> failureOfTime() {
+        return formulas.stream()
+                .flatMap(own -> own.firstFailure(snapshot, List.of()).stream())
+                .findFirst();
+    }
+
     public ShardRead filter(Expression condition) {
         return map(flow -> {
             var conjuncts = new ArrayList<>(Expressions.conjuncts(flow.filter()));

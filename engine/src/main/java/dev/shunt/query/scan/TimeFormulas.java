@@ -18,6 +18,7 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -56,17 +57,24 @@ final class TimeFormulas {
 
     /** Throws the first failure among the rows under a prefix of the flow's key. */
     void requireNoFailure(Snapshot snapshot, List<Object> keyPrefix) {
+        firstFailure(snapshot, keyPrefix).ifPresent(failure -> {
+            throw failure;
+        });
+    }
+
+    Optional<SqlException> firstFailure(Snapshot snapshot, List<Object> keyPrefix) {
         for (Flow search : searches) {
             try (RowCursor failures = snapshot.scan(search, keyPrefix)) {
                 Object[] failure = failures.next();
                 if (failure != null) {
                     String[] stateAndMessage = ((String) failure[0]).split(":", 2);
-                    throw new SqlException(
+                    return Optional.of(new SqlException(
                             SqlState.valueOf(stateAndMessage[0]),
-                            "%s in view \"%s\", in a formula that uses the time".formatted(stateAndMessage[1], view));
+                            "%s in view \"%s\", in a formula that uses the time".formatted(stateAndMessage[1], view)));
                 }
             }
         }
+        return Optional.empty();
     }
 
     private void search(Source.LookedUp source) {
