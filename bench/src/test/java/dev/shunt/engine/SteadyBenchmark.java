@@ -33,8 +33,8 @@ import java.util.stream.Stream;
  */
 final class SteadyBenchmark {
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
-    private static final int SHARDS = 30;
-    private static final int NODES = 5;
+    private static final int SHARDS = Integer.getInteger("shards", 30);
+    private static final int NODES = Integer.getInteger("nodes", 5);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final int LOADED_EACH_EPOCH = 200_000;
     private static final int EPOCHS_EACH_CHECKPOINT = 12;

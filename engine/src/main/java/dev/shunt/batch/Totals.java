@@ -83,6 +83,17 @@ public final class Totals {
 
     /** Row by row. */
     public static Vector add(Vector left, Vector right, int size) {
+        if (left instanceof Vector.Longs ones && right instanceof Vector.Longs others && ones.form() == others.form()) {
+            var sums = new long[size];
+            long overflows = 0;
+            for (int row = 0; row < size; row++) {
+                sums[row] = ones.values()[row] + others.values()[row];
+                overflows |= (ones.values()[row] ^ sums[row]) & (others.values()[row] ^ sums[row]);
+            }
+            if (overflows >= 0) {
+                return new Vector.Longs(ones.form(), sums, null);
+            }
+        }
         VectorBuilder both = VectorBuilder.ofAmounts(2 * size);
         both.add(left, null, 0, size);
         both.add(right, null, 0, size);

@@ -145,29 +145,6 @@ public record WeightedBatch(Vector[] columns, long[] weights, int size) implemen
     }
 
     @Override
-    public long find(int column, int from, int until, long value) {
-        long[] values = ((Vector.Longs) columns[column]).values();
-        int first = values[from] >= value ? from : firstAbove(values, from, until, value - 1);
-        if (first == until || values[first] != value) {
-            return SortedColumns.rows(first, first);
-        }
-        return SortedColumns.rows(first, values[until - 1] == value ? until : firstAbove(values, first, until, value));
-    }
-
-    /** The value at {@code from} is not above. Keys are looked for in order, so it gallops from there, over lines that are in the cache. */
-    private static int firstAbove(long[] values, int from, int until, long value) {
-        int below = from;
-        int reach = 1;
-        for (; reach < until - below && values[below + reach] <= value; reach = (int) Math.min(8L * reach, until)) {
-            below += reach;
-        }
-        for (int length = Math.min(reach, until - below); length > 1; length -= length >>> 1) {
-            below += (length >>> 1) & ~KeyOrder.lessMask(value, values[below + (length >>> 1)]);
-        }
-        return below + 1;
-    }
-
-    @Override
     public int compare(int column, int row, Vector other, int otherRow) {
         return KeyOrder.compare(columns[column], row, other, otherRow);
     }

@@ -8,8 +8,16 @@ import java.util.function.Function;
 
 /** Computes a source, such as a join, from one shard's rows of the stores that it reads. It keeps nothing. */
 public interface SourceOperator {
-    /** What one epoch did to one store: {@code before} and {@code changes} add up to {@code after}. */
-    record Transition(StoreRows before, StoreRows changes, StoreRows after) {}
+    /**
+     * What one epoch did to one store: {@code before} and {@code changes} add up to {@code after}.
+     *
+     * @param settled whether no backfill owes it rows, so that the keys which the planner has proved of it hold
+     */
+    record Transition(StoreRows before, StoreRows changes, StoreRows after, boolean settled) {
+        public Transition(StoreRows before, StoreRows changes, StoreRows after) {
+            this(before, changes, after, false);
+        }
+    }
 
     /** One that need give only these of the source's columns. It is compiled anew, so keep it. */
     default SourceOperator narrowedTo(BitSet columns) {

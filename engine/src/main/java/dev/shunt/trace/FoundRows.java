@@ -112,12 +112,13 @@ final class FoundRows {
     private void copy(Piece piece, int[] columns, VectorBuilder[] into) {
         RunBlock block = piece.block;
         int first = rows == null ? piece.from : rows[piece.from];
-        if (piece.size() == 1 && block.width() == shape.width()) {
-            block.columns().copyRow(first, columns, into);
-            return;
-        }
+
         boolean unbroken = rows == null || rows[piece.until - 1] - first == piece.size() - 1;
         int from = unbroken ? first : piece.from;
+        if (block.width() == shape.width()) {
+            block.columns().copy(columns, unbroken ? null : rows, from, from + piece.size(), into);
+            return;
+        }
         for (int index = 0; index < columns.length; index++) {
             boolean weights = columns[index] == shape.width();
             if (weights || columns[index] < block.width()) {

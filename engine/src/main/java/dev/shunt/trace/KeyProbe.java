@@ -9,8 +9,8 @@ import java.util.List;
 
 /** Finds where the rows of some neighbouring keys lie in all runs of a trace. It decodes none of them. */
 final class KeyProbe {
-    /** For how many keys at a time the blocks are fetched ahead. */
-    private static final int PREFETCHED = 32;
+    /** How many blocks are fetched side by side. */
+    private static final int MOST_FETCHED = 32;
 
     private final Trace trace;
     private final Keys keys;
@@ -40,6 +40,16 @@ final class KeyProbe {
     private long bytesOfRun;
     private int rowsOfStep;
 
+    /** The first candidate that the block has not been searched for. */
+    private int searchedUntil;
+
+    /** The blocks of the next candidates. */
+    private final RunBlock[] fetched;
+
+    private final int[] fetchedIndexes;
+    private int nextFetched;
+    private int fetchedCount;
+
     /** Both limits hold for each run. */
     KeyProbe(Trace trace, Keys keys, int mostRows, int mostRowsOfKey, BlockBuffer buffer) {
         this.trace = trace;
@@ -47,8 +57,10 @@ final class KeyProbe {
         this.mostRows = mostRows;
         this.mostRowsOfKey = mostRowsOfKey;
         this.buffer = buffer;
-        search = new KeySearch(trace.shape().order(), keys);
         candidates = new Candidates(keys, Math.min(mostRows, keys.size()));
+        search = new KeySearch(trace.shape().order(), candidates);
+        fetched = new RunBlock[Math.min(MOST_FETCHED, keys.size())];
+        fetchedIndexes = new int[fetched.length];
         newestSuffices = trace.shape().combine() instanceof Combine.KeepLatest
                 && keys.width() == trace.shape().order().parts().size();
     }
@@ -106,12 +118,10 @@ final class KeyProbe {
     private void search(Run run) {
         int first = size;
         bytesOfRun = 0;
-        blockIndex = -1;
+        fetchedCount = 0;
+        searchedUntil = 0;
         for (int place = 0; place < candidates.count; place++) {
-            if (place % PREFETCHED == 0) {
-                run.prefetch(candidates.blocks, place, Math.min(candidates.count, place + PREFETCHED));
-            }
-            if (!take(run, candidates.indexes[place], candidates.blocks[place], first)) {
+            if (!take(run, place, first)) {
                 untilKey = candidates.indexes[place];
                 break;
             }
@@ -121,20 +131,22 @@ final class KeyProbe {
     }
 
     /** Returns false if the run's rows, from {@code first} on, would be too many with this key's. */
-    private boolean take(Run run, int key, int firstBlock, int first) {
+    private boolean take(Run run, int place, int first) {
+        int key = candidates.indexes[place];
         int left = mostRowsOfKey;
-        for (int index = firstBlock; ; index++) {
-            if (index != blockIndex && !enterBlock(run, index)) {
+        for (int index = candidates.blocks[place]; ; index++) {
+            if ((place >= searchedUntil || index != blockIndex) && !enterBlock(run, index, place)) {
                 return false;
             }
-            int from = search.find(key);
-            int count = Math.min(left, search.end() - from);
+            int from = search.start(place);
+            int end = search.end(place);
+            int count = Math.min(left, end - from);
             if (size + count - first > mostRows || size + count - startOfPiece > rowsOfStep) {
                 return false;
             }
             add(key, from, count);
             left -= count;
-            if (from + count == search.end() && !(search.end() == block.rows() && run.mayGoOn(index, keys, key))) {
+            if (from + count == end && !(end == block.rows() && run.mayGoOn(index, keys, key))) {
                 return true;
             }
             if (left == 0) {
@@ -155,18 +167,41 @@ final class KeyProbe {
         }
     }
 
-    private boolean enterBlock(Run run, int index) {
+    private boolean enterBlock(Run run, int index, int place) {
         leaveBlock();
         if (bytesOfRun >= BlockBuffer.STEP_BYTES) {
             return false;
         }
-        block = run.block(index, buffer);
+        block = fetch(run, index, place);
         blockIndex = index;
         startOfPiece = size;
         bytesOfRun += block.bytes();
         rowsOfStep = block.rowsOfStep();
-        search.enter(block);
+        searchedUntil = place + 1;
+        while (searchedUntil < candidates.count && candidates.blocks[searchedUntil] == index) {
+            searchedUntil++;
+        }
+        search.search(block, place, searchedUntil);
         return true;
+    }
+
+    /** A block for a candidate. If it has to be read, so are those of the next ones. */
+    private RunBlock fetch(Run run, int index, int place) {
+        if (nextFetched >= fetchedCount) {
+            fetchedIndexes[0] = index;
+            int count = 1;
+            for (int later = place + 1;
+                    later < candidates.count
+                            && count < fetched.length
+                            && fetchedIndexes[count - 1] < candidates.blocks[candidates.count - 1];
+                    later++) {
+                fetchedIndexes[count] = candidates.blocks[later];
+                count += fetchedIndexes[count] > fetchedIndexes[count - 1] ? 1 : 0;
+            }
+            fetchedCount = run.blocks(fetchedIndexes, count, buffer, fetched);
+            nextFetched = 0;
+        }
+        return fetchedIndexes[nextFetched] == index ? fetched[nextFetched++] : run.block(index, buffer);
     }
 
     private void leaveBlock() {

@@ -2,19 +2,27 @@ package dev.shunt.trace;
 
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.vector.KeyOrder;
+import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.SortedColumns;
 import dev.shunt.value.vector.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * Finds the rows of keys in a block. The leading parts that are longs on both sides narrow the rows down, one column after another.
  * The rest of the key is then compared with the rows that are left.
  */
 final class KeySearch {
+    /** Unpacking so many values costs about what one search among packed ones does. */
+    private static final int ROWS_UNPACKED_FOR_A_KEY = 16;
+
     private final RowOrder order;
     private final Keys keys;
     private final Vector[] values;
-    private final Vector.Longs[] longs;
+
     private final int[] columnOfPart;
 
     /** Whether every part is an ascending key with NULL last. If not, each row that is tried has to be encoded. */
@@ -22,17 +30,20 @@ final class KeySearch {
 
     private final boolean unique;
     private final ByteWriter scratch;
-    private Run run;
-    private SortedColumns block;
-    private int rows;
-    private int partsOfLongs;
-    private int end;
+    private final Candidates candidates;
 
-    KeySearch(RowOrder order, Keys keys) {
+    /** For each candidate of the present block, its {@link SortedColumns#rows}. */
+    private final long[] found;
+
+    private long[] unpacked = {};
+    private SortedColumns block;
+
+    KeySearch(RowOrder order, Candidates candidates) {
         this.order = order;
-        this.keys = keys;
+        this.candidates = candidates;
+        keys = candidates.keys;
+        found = new long[candidates.indexes.length];
         values = keys.columns();
-        longs = new Vector.Longs[values.length];
         unique = values.length == order.parts().size();
         columnOfPart = new int[values.length];
         int part = 0;
@@ -46,47 +57,108 @@ final class KeySearch {
         scratch = plain ? null : new ByteWriter();
     }
 
-    void enter(RunBlock next) {
-        run = next.run();
+    /** Looks for the candidates from one place up to another. */
+    void search(RunBlock next, int first, int last) {
         block = next.columns();
-        rows = next.rows();
-        end = 0;
-        partsOfLongs = 0;
-        while (plain
-                && partsOfLongs < values.length
-                && values[partsOfLongs] instanceof Vector.Longs part
-                && block.hasLongs(columnOfPart[partsOfLongs], part.form())) {
-            longs[partsOfLongs++] = part;
-        }
-    }
-
-    /** The first row that is not less than a key, which must be above the last one that was looked for in this block. */
-    int find(int key) {
-        int guess = partsOfLongs < values.length ? run.likelyRow(keys, key) : -1;
-        if (guess >= end && compare(guess, key, 0) == 0) {
-            end = unique ? guess + 1 : firstAtLeast(1, guess + 1, rows, key, 0);
-            return guess;
-        }
-        int from = end;
-        int until = rows;
+        Arrays.fill(found, first, last, SortedColumns.rows(0, next.rows()));
         int part = 0;
-        for (; part < partsOfLongs && from < until && !longs[part].isNull(key); part++) {
-            long found = block.find(columnOfPart[part], from, until, longs[part].values()[key]);
-            from = (int) (found >>> Integer.SIZE);
-            until = (int) found;
+        while (plain
+                && part < values.length
+                && values[part] instanceof Vector.Longs wanted
+                && block.hasLongs(columnOfPart[part], wanted.form())) {
+            int column = columnOfPart[part++];
+            narrow(column, longsOf(column, next.rows(), last - first), wanted, first, last);
         }
-        if (part < values.length && from < until) {
-            from = firstAtLeast(0, from, until, key, part);
-            boolean found = from < until && compare(from, key, part) == 0;
-            until = !found ? from : unique ? from + 1 : firstAtLeast(1, from + 1, until, key, part);
+        if (part < values.length) {
+            compareRest(next.run(), part, first, last);
         }
-        end = until;
-        return from;
     }
 
-    /** Where the rows of the last key end. */
-    int end() {
-        return end;
+    /** The first row that is not less than a candidate. */
+    int start(int place) {
+        return (int) (found[place] >>> Integer.SIZE);
+    }
+
+    /** Where a candidate's rows end. */
+    int end(int place) {
+        return (int) found[place];
+    }
+
+    /** Null if the column is packed, and so few keys are sooner found in place. */
+    private long[] longsOf(int column, int rows, int keyCount) {
+        if (block instanceof WeightedBatch batch) {
+            return ((Vector.Longs) batch.columns()[column]).values();
+        }
+        if (rows > keyCount * ROWS_UNPACKED_FOR_A_KEY) {
+            return null;
+        }
+        unpacked = LongArrays.ensureCapacity(unpacked, rows, 0);
+        ((PackedColumns) block).readLongs(column, unpacked);
+        return unpacked;
+    }
+
+    /** Neighbouring keys that agree so far have the same rows, so each goes on from where the last one ended. */
+    private void narrow(int column, long[] longs, Vector.Longs wanted, int first, int last) {
+        long lastRows = -1;
+        long lastValue = 0;
+        long result = 0;
+        for (int place = first; place < last; place++) {
+            int key = candidates.indexes[place];
+            long rows = found[place];
+            long value = wanted.values()[key];
+            int until = (int) rows;
+            int from = (int) (rows == lastRows ? result : rows >>> Integer.SIZE);
+            if (wanted.isNull(key)) {
+                result = SortedColumns.rows(until, until);
+            } else if (rows != lastRows || value != lastValue) {
+                result = from == until
+                        ? SortedColumns.rows(until, until)
+                        : longs == null
+                                ? ((PackedColumns) block).find(column, from, until, value)
+                                : find(longs, from, until, value);
+            }
+            found[place] = result;
+            lastRows = rows;
+            lastValue = value;
+        }
+    }
+
+    private static long find(long[] values, int from, int until, long value) {
+        int first = values[from] >= value ? from : firstAbove(values, from, until, value - 1);
+        if (first == until || values[first] != value) {
+            return SortedColumns.rows(first, first);
+        }
+        return SortedColumns.rows(first, values[until - 1] == value ? until : firstAbove(values, first, until, value));
+    }
+
+    /** The value at {@code from} is not above. Keys are looked for in order, so it gallops from there, over lines that are in the cache. */
+    private static int firstAbove(long[] values, int from, int until, long value) {
+        int below = from;
+        int reach = 1;
+        for (; reach < until - below && values[below + reach] <= value; reach = (int) Math.min(8L * reach, until)) {
+            below += reach;
+        }
+        for (int length = Math.min(reach, until - below); length > 1; length -= length >>> 1) {
+            below += (length >>> 1) & ~KeyOrder.lessMask(value, values[below + (length >>> 1)]);
+        }
+        return below + 1;
+    }
+
+    private void compareRest(Run run, int part, int first, int last) {
+        int end = 0;
+        for (int place = first; place < last; place++) {
+            int key = candidates.indexes[place];
+            int from = Math.max(end, start(place));
+            end = end(place);
+            if (from < end) {
+                int guess = run.likelyRow(keys, key);
+                boolean guessed = guess >= from && guess < end && compare(guess, key, part) == 0;
+                from = guessed ? guess : firstAtLeast(0, from, end, key, part);
+                boolean present = guessed || (from < end && compare(from, key, part) == 0);
+                end = !present ? from : unique ? from + 1 : firstAtLeast(1, from + 1, end, key, part);
+            }
+            found[place] = SortedColumns.rows(from, end);
+        }
     }
 
     /** Tries the first row before the middle one, as keys often follow each other. */

@@ -14,6 +14,8 @@ import java.util.function.IntFunction;
  * Each of those is checked against its checksum every time that it is read, so damage never passes for an absent key.
  */
 public abstract class PackedRun extends Run {
+    private static final int MOST_BYTES_FETCHED = 96 << 10;
+
     private final RunSummary summary;
 
     /** Read when it is first needed. */
@@ -26,8 +28,12 @@ public abstract class PackedRun extends Run {
     /** Copies some of the run's bytes, whether or not they are intact. */
     protected abstract void read(long offset, byte[] into, int at, int length);
 
-    /** Says that the bytes at the first {@code count} of these offsets are about to be read. */
-    protected abstract void willRead(long[] offsets, int[] lengths, int count);
+    /** The same for the first {@code count} of some parts, which it puts one after another. It may change the offsets. */
+    protected void read(long[] offsets, int[] lengths, int count, byte[] into, int at) {
+        for (int part = 0, next = at; part < count; next += lengths[part++]) {
+            read(offsets[part], into, next, lengths[part]);
+        }
+    }
 
     protected abstract WorkFailure damage(long offset);
 
@@ -72,6 +78,10 @@ public abstract class PackedRun extends Run {
 
     private void readChecked(Extent extent, byte[] into, int at) {
         read(extent.offset(), into, at, extent.length());
+        check(extent, into, at);
+    }
+
+    private void check(Extent extent, byte[] into, int at) {
         if (Extent.checksum(into, at, extent.length()) != extent.checksum()) {
             throw damage(extent.offset());
         }
@@ -107,25 +117,33 @@ public abstract class PackedRun extends Run {
         Extent extent = index.block(block);
         int at = buffer.allocate(extent.length());
         readChecked(extent, buffer.array(), at);
-        var columns = new PackedColumns(buffer.array(), at, index.commonValues);
+        return blockAt(index, extent, buffer.array(), at);
+    }
+
+    private RunBlock blockAt(RunIndex index, Extent extent, byte[] bytes, int at) {
+        var columns = new PackedColumns(bytes, at, index.commonValues);
         return new RunBlock(this, columns, columns.rows(), index.width, extent.length());
     }
 
     @Override
-    void prefetch(int[] blocks, int from, int until) {
-
+    int blocks(int[] indexes, int count, BlockBuffer buffer, RunBlock[] into) {
         RunIndex index = index();
-        var offsets = new long[until - from];
-        var lengths = new int[until - from];
-        int count = 0;
-        for (int place = from; place < until; place++) {
-            if (place == from || blocks[place] != blocks[place - 1]) {
-                Extent extent = index.block(blocks[place]);
-                offsets[count] = extent.offset();
-                lengths[count++] = extent.length();
-            }
+        var offsets = new long[count];
+        var lengths = new int[count];
+        index.locate(indexes, offsets, lengths);
+        int taken = 1;
+        int bytes = lengths[0];
+        while (taken < count && lengths[taken] <= MOST_BYTES_FETCHED - bytes) {
+            bytes += lengths[taken++];
         }
-        willRead(offsets, lengths, count);
+        int at = buffer.allocate(bytes);
+        read(offsets, lengths, taken, buffer.array(), at);
+        for (int block = 0; block < taken; at += lengths[block++]) {
+            Extent extent = index.block(indexes[block]);
+            check(extent, buffer.array(), at);
+            into[block] = blockAt(index, extent, buffer.array(), at);
+        }
+        return taken;
     }
 
     @Override

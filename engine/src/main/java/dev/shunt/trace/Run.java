@@ -59,8 +59,11 @@ public abstract class Run {
     /** It can be read until the buffer is cleared. */
     abstract RunBlock block(int block, BlockBuffer buffer);
 
-    /** Starts to bring {@code blocks[from]} up to {@code blocks[until]} into the processor's cache. */
-    void prefetch(int[] blocks, int from, int until) {}
+    /** Like {@link #block} for up to {@code count} ascending ones, whose cache misses then overlap. Returns how many it took, which is at least one. */
+    int blocks(int[] indexes, int count, BlockBuffer buffer, RunBlock[] into) {
+        into[0] = block(indexes[0], buffer);
+        return 1;
+    }
 
     /** A row of its only block that starts some key, and likely this one. It is -1 if the run cannot guess. */
     int likelyRow(Keys keys, int key) {

@@ -75,6 +75,14 @@ final class RunIndex {
         return new Extent(blocks[FIELDS * block + OFFSET], (int) both, (int) (both >>> Integer.SIZE));
     }
 
+    /** For as many blocks as there is room for. */
+    void locate(int[] indexes, long[] offsets, int[] lengths) {
+        for (int place = 0; place < offsets.length; place++) {
+            offsets[place] = blocks[FIELDS * indexes[place] + OFFSET];
+            lengths[place] = (int) blocks[FIELDS * indexes[place] + LENGTH_AND_CHECKSUM];
+        }
+    }
+
     long rowsBefore(int block) {
         return blocks[FIELDS * block + ROWS_BEFORE];
     }

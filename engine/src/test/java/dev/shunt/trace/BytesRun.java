@@ -31,9 +31,6 @@ final class BytesRun extends PackedRun {
     }
 
     @Override
-    protected void willRead(long[] offsets, int[] lengths, int count) {}
-
-    @Override
     protected WorkFailure damage(long offset) {
         return new WorkFailure.DamagedFile("an array", "it fails its checksum at " + offset);
     }

@@ -4,6 +4,7 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -74,10 +75,13 @@ final class ChangedBatch {
 
     private BitSet differingIn(int column) {
         if (differing[column] == null) {
-            Vector values = rows.columns()[column];
+            int[] alike = Arrays.copyOf(pairs, pairCount + 1);
+            alike[Vectors.keepAlikeToNext(rows.columns()[column], alike, pairCount)] = -1;
             var words = new long[Math.ceilDiv(pairCount, Long.SIZE)];
-            for (int pair = 0; pair < pairCount; pair++) {
-                words[pair / Long.SIZE] |= equalsNext(values, pairs[pair]) ? 0 : 1L << pair;
+            for (int pair = 0, next = 0; pair < pairCount; pair++) {
+                int same = Integer.numberOfLeadingZeros(alike[next] ^ pairs[pair]) / Integer.SIZE;
+                words[pair / Long.SIZE] |= (1L - same) << pair;
+                next += same;
             }
             differing[column] = BitSet.valueOf(words);
         }

@@ -255,7 +255,8 @@ public final class ShardEpoch {
             return new SourceOperator.Transition(after, StoreRows.NONE, after);
         }
         guard.expectEntries(made.size());
-        return new SourceOperator.Transition(node.operator().rows(made.before()), made, after);
+        return new SourceOperator.Transition(
+                node.operator().rows(made.before()), made, after, !shard.backfilled.get(node.index()));
     }
 
     /** Returns how many rows there were. */

@@ -66,7 +66,7 @@ final class LookupChanges implements Derivation, RowFinder {
      * change which of those is the first.
      */
     private BatchCursor findChangedKeys(LookupSide lookup, SideChanges its) {
-        if (lookup.side.unique || its.rows.size() == its.all.size()) {
+        if (its.hasOneRowForAKey() || its.rows.size() == its.all.size()) {
             if (!its.isEmpty()) {
                 note(lookup, its, its.keys());
             }
@@ -145,7 +145,7 @@ final class LookupChanges implements Derivation, RowFinder {
         }
         Keys keys = unchanged.keysOf(lookup, asked, its.store.after());
         int[] changed = KeyMerge.find(KeyMerge.rowsOf(keys), changedKeys.get(lookup));
-        return lookup.side.unique
+        return its.hasOneRowForAKey()
                 ? findAmongChanges(its, asked, keys, changed, bounded)
                 : findAtBothTimes(its, asked, keys, changed, bounded);
     }
@@ -154,7 +154,8 @@ final class LookupChanges implements Derivation, RowFinder {
     private static FoundRows findAmongChanges(
             SideChanges its, AskedKeys asked, Keys keys, int[] changed, WorkContext bounded) {
         var found = new FirstRows(its.side, bounded);
-        int[] oldRows = found.addAll(new UntouchedRows(its, keys, changed, bounded).all(), keys);
+        var stored = new UntouchedRows(its.side, its.store.before(), keys, bounded);
+        int[] oldRows = found.addAll(stored.of(key -> changed[key] < 0, UntouchedRows.NO_LIMIT), keys);
         int[] newRows = oldRows.clone();
         int[] starts = its.keys().firstRows();
         var chosen = new int[2 * keys.size()];

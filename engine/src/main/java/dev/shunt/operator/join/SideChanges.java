@@ -77,6 +77,11 @@ final class SideChanges {
         }
     }
 
+    /** For the side of a lookup: whether no key has several rows, before the changes or after. */
+    boolean hasOneRowForAKey() {
+        return side.unique || store.settled();
+    }
+
     boolean isEmpty() {
         return rows.size() == 0;
     }
@@ -102,13 +107,7 @@ final class SideChanges {
         }
         for (Vector column : rows.columns()) {
             if (column != null) {
-                int candidates = count;
-                count = 0;
-                for (int index = 0; index < candidates; index++) {
-                    int row = idle[index];
-                    idle[count] = row;
-                    count += Vectors.areAlike(column, row, column, row + 1) ? 1 : 0;
-                }
+                count = Vectors.keepAlikeToNext(column, idle, count);
             }
         }
         if (count == 0) {

@@ -88,21 +88,15 @@ public final class DiskFolder implements Folder {
     }
 
     @Override
-    public void readBlock(String name, long offset, byte[] into, int at, int length) throws IOException {
+    public void readBlocks(String name, long[] offsets, int[] lengths, int count, byte[] into, int at)
+            throws IOException {
+        long end = offsets[count - 1] + lengths[count - 1];
         MappedFile file = open.get(name);
-        if (file == null || offset + length > file.size()) {
-            file = map(name, offset + length);
+        if (file == null || end > file.size()) {
+            file = map(name, end);
         }
-        while (!file.tryRead(offset, into, at, length)) {
-            file = map(name, offset + length);
-        }
-    }
-
-    @Override
-    public void willRead(String name, long[] offsets, int[] lengths, int count) {
-        MappedFile file = open.get(name);
-        if (file != null) {
-            file.prefetch(offsets, lengths, count);
+        while (!file.tryRead(offsets, lengths, count, into, at)) {
+            file = map(name, end);
         }
     }
 

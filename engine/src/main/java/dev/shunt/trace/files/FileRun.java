@@ -26,18 +26,18 @@ public final class FileRun extends PackedRun {
 
     @Override
     protected void read(long offset, byte[] into, int at, int length) {
-        files.reading(name, () -> {
-            files.folder().readBlock(name, saved.offset() + offset, into, at, length);
-            return null;
-        });
+        read(new long[] {offset}, new int[] {length}, 1, into, at);
     }
 
     @Override
-    protected void willRead(long[] offsets, int[] lengths, int count) {
+    protected void read(long[] offsets, int[] lengths, int count, byte[] into, int at) {
         for (int block = 0; block < count; block++) {
             offsets[block] += saved.offset();
         }
-        files.folder().willRead(name, offsets, lengths, count);
+        files.reading(name, () -> {
+            files.folder().readBlocks(name, offsets, lengths, count, into, at);
+            return null;
+        });
     }
 
     @Override

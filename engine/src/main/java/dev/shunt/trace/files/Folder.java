@@ -29,13 +29,16 @@ public interface Folder {
      */
     byte[] read(String name, long offset, int length) throws IOException;
 
-    /** Like {@link #read}, for the many small reads of a file of runs. The folder may keep the file open for them. */
-    default void readBlock(String name, long offset, byte[] into, int at, int length) throws IOException {
-        System.arraycopy(read(name, offset, length), 0, into, at, length);
+    /**
+     * Like {@link #read}, for the many small reads of a file of runs. It puts the first {@code count} blocks, which ascend, one after another.
+     * The folder may keep the file open for them.
+     */
+    default void readBlocks(String name, long[] offsets, int[] lengths, int count, byte[] into, int at)
+            throws IOException {
+        for (int block = 0, next = at; block < count; next += lengths[block++]) {
+            System.arraycopy(read(name, offsets[block], lengths[block]), 0, into, next, lengths[block]);
+        }
     }
-
-    /** Says that the first {@code count} of these blocks are about to be read, so that they can be fetched side by side. */
-    default void willRead(String name, long[] offsets, int[] lengths, int count) {}
 
     /** Atomically replaces any file of the new name. */
     void rename(String from, String to) throws IOException;

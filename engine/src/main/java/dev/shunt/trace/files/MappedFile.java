@@ -19,8 +19,7 @@ final class MappedFile {
     /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
     private static final int COLD_CALLS = 16;
 
-    /** Touching every cache line was no faster. */
-    private static final int STRIDE = 1024;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
@@ -45,8 +44,8 @@ final class MappedFile {
     }
 
     /** Returns false if this has been closed. */
-    boolean tryRead(long offset, byte[] into, int at, int length) throws IOException {
-        if (offset + length > size()) {
+    boolean tryRead(long[] offsets, int[] lengths, int count, byte[] into, int at) throws IOException {
+        if (offsets[count - 1] + lengths[count - 1] > size()) {
             throw new EOFException();
         }
         long stamp = lock.tryReadLock();
@@ -54,7 +53,12 @@ final class MappedFile {
             return false;
         }
         try {
-            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, at, length);
+            if (count > 1) {
+                fetch(offsets, lengths, count);
+            }
+            for (int block = 0, next = at; block < count; next += lengths[block++]) {
+                MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offsets[block], into, next, lengths[block]);
+            }
             deliverFault();
             return true;
         } catch (InternalError _) {
@@ -64,22 +68,7 @@ final class MappedFile {
         }
     }
 
-    /** Java has no prefetch, but loads that nothing waits for do as well.  */
-    void prefetch(long[] offsets, int[] lengths, int count) {
-        long stamp = offsets[count - 1] + lengths[count - 1] > size() ? 0 : lock.tryReadLock();
-        if (stamp == 0) {
-            return;
-        }
-        try {
-            fetch(offsets, lengths, count);
-            deliverFault();
-        } catch (InternalError _) {
-            // The read of that block will report it.
-        } finally {
-            lock.unlockRead(stamp);
-        }
-    }
-
+    /** Java has no prefetch, but loads that nothing waits for do as well. */
     private void fetch(long[] offsets, int[] lengths, int count) {
 
         boolean cold = coldCalls > 0;
@@ -99,7 +88,7 @@ final class MappedFile {
     private void touch(long[] offsets, int[] lengths, int count) {
         int sum = touched;
         for (int block = 0; block < count; block++) {
-            for (int at = 0; at < Math.min(lengths[block], 4096); at += STRIDE) {
+            for (int at = 0; at < Math.min(lengths[block], 4096); at += CACHE_LINE_BYTES) {
                 sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + at);
             }
             sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + lengths[block] - 1);

@@ -79,9 +79,10 @@ class DiskFolderTest {
 
     private int lastByte() {
         var block = new byte[BLOCK_BYTES];
-        folder.willRead("runs", new long[] {FILE_BYTES - BLOCK_BYTES}, new int[] {BLOCK_BYTES}, 1);
+
         return files.reading("runs", () -> {
-            folder.readBlock("runs", FILE_BYTES - BLOCK_BYTES, block, 0, BLOCK_BYTES);
+            folder.readBlocks(
+                    "runs", new long[] {0, FILE_BYTES - BLOCK_BYTES + 1}, new int[] {1, BLOCK_BYTES - 1}, 2, block, 0);
             return block[BLOCK_BYTES - 1];
         });
     }

@@ -34,6 +34,7 @@ public final class PackedColumns implements SortedColumns {
     static final int HAS_SCALES = 128;
 
     private static final long NO_TEXT = -1;
+    private static final int FEW_ROWS = 8;
 
     private final byte[] bytes;
     private final int offset;
@@ -108,7 +109,13 @@ public final class PackedColumns implements SortedColumns {
         return kind == form.number();
     }
 
-    @Override
+    /** All values of a column that {@linkplain #hasLongs has longs}. */
+    public void readLongs(int column, long[] into) {
+        open(column);
+        integers.read(null, 0, rows, into, 0);
+    }
+
+    /** Among one or more rows in which such a column ascends: the {@link SortedColumns#rows} that have a value, or else the place where they would be. */
     public long find(int column, int from, int until, long value) {
         open(column);
         return integers.find(from, until, value);
@@ -206,16 +213,15 @@ public final class PackedColumns implements SortedColumns {
     }
 
     @Override
-    public void copyRow(int row, int[] columns, VectorBuilder[] into) {
+    public void copy(int[] columns, int[] rows, int from, int until, VectorBuilder[] into) {
         for (int index = 0; index < columns.length; index++) {
             int at = offset + intAt(offset + STARTS + Integer.BYTES * columns[index]);
             int number = bytes[at] & 0xFF;
-            if (number < COMMON) {
-                into[index].add(
-                        LongForm.numbered(number),
-                        new PackedIntegers(bytes).at(at + 1).get(row));
+            VectorBuilder values = into[index];
+            if (number < COMMON && until - from <= FEW_ROWS && values.takesLongs(LongForm.numbered(number))) {
+                PackedIntegers.readFew(bytes, at + 1, rows, from, until, values.longs(), values.advance(until - from));
             } else {
-                copy(columns[index], null, row, row + 1, into[index]);
+                copy(columns[index], rows, from, until, values);
             }
         }
     }

@@ -34,16 +34,39 @@ final class PackedIntegers {
         bits = bytes[position];
         int leastBytes = bytes[position + 1] & 0xF;
         int strideBytes = bytes[position + 1] >> 4 & 0xF;
-        least = readSigned(position + 2, leastBytes);
-        stride = 1 + readSigned(position + 2 + leastBytes, strideBytes);
+        least = readSigned(bytes, position + 2, leastBytes);
+        stride = 1 + readSigned(bytes, position + 2 + leastBytes, strideBytes);
         start = position + 2 + leastBytes + strideBytes;
-        mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+        mask = maskOf(bits);
         return this;
     }
 
-    private long readSigned(int position, int length) {
-        int spare = Long.SIZE - Byte.SIZE * length;
-        return length == 0 ? 0 : (long) LONG.get(bytes, position) << spare >> spare;
+    private static long readSigned(byte[] bytes, int position, int length) {
+        int spare = -Byte.SIZE * length;
+        return (long) LONG.get(bytes, position) << spare >> spare & -length >> Integer.SIZE - 1;
+    }
+
+    /** Like {@link #at} and then {@link #read}. A lookup wants a row or two of each list, so setting a reader up would be most of its time. */
+    static void readFew(byte[] bytes, int position, int[] rows, int from, int until, long[] into, int offset) {
+        int bits = bytes[position];
+        int leastBytes = bytes[position + 1] & 0xF;
+        int strideBytes = bytes[position + 1] >> 4 & 0xF;
+        long least = readSigned(bytes, position + 2, leastBytes);
+        long stride = 1 + readSigned(bytes, position + 2 + leastBytes, strideBytes);
+        long first = (long) Byte.SIZE * (position + 2 + leastBytes + strideBytes);
+        long mask = maskOf(bits);
+        for (int index = from; index < until; index++) {
+            long row = rows == null ? index : rows[index];
+            into[offset + index - from] = least + stride * (bitsAt(bytes, first + row * bits) & mask);
+        }
+    }
+
+    private static long maskOf(int bits) {
+        return (1L << bits) - 1 - bits / Long.SIZE;
+    }
+
+    private static long bitsAt(byte[] bytes, long bit) {
+        return (long) LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
     }
 
     /** Where a list of this length ends. */
@@ -95,7 +118,7 @@ final class PackedIntegers {
         }
     }
 
-    /** As {@link SortedColumns#find}. */
+    /** As {@link PackedColumns#find}. */
     long find(int from, int until, long value) {
         int first = get(from) >= value ? from : firstAbove(from, until, value - 1);
         if (first == until || get(first) != value) {
@@ -108,13 +131,18 @@ final class PackedIntegers {
         return SortedColumns.rows(first, end);
     }
 
-    /** The value at {@code from} is not above. The next one is tried first, and the search has no other branch to mispredict. */
+    /** The value at {@code from} is not above. Each step tries three rows, as their loads need not wait for each other, and has no branch. */
     private int firstAbove(int from, int until, long value) {
-        if (from + 1 == until || get(from + 1) > value) {
-            return from + 1;
-        }
         int below = from;
-        for (int length = until - from; length > 1; length -= length >>> 1) {
+        int length = until - from;
+        for (int quarter = length >>> 2; quarter > 0; quarter = length >>> 2) {
+            int above = KeyOrder.lessMask(value, get(below + quarter))
+                    + KeyOrder.lessMask(value, get(below + 2 * quarter))
+                    + KeyOrder.lessMask(value, get(below + 3 * quarter));
+            below += (3 + above) * quarter;
+            length -= 3 * quarter;
+        }
+        for (; length > 1; length -= length >>> 1) {
             below += (length >>> 1) & ~KeyOrder.lessMask(value, get(below + (length >>> 1)));
         }
         return below + 1;

@@ -157,6 +157,26 @@ public final class Vectors {
         return all.build();
     }
 
+    /** Keeps those of the first {@code count} rows whose value is {@linkplain #areAlike alike} to the next row's, and returns how many that are. */
+    public static int keepAlikeToNext(Vector vector, int[] rows, int count) {
+        int kept = 0;
+        if (vector instanceof Vector.Longs(LongForm _, long[] values, boolean[] nulls) && nulls == null) {
+            for (int index = 0; index < count; index++) {
+                int row = rows[index];
+                rows[kept] = row;
+                kept += Long.numberOfLeadingZeros(values[row] ^ values[row + 1]) / Long.SIZE;
+            }
+            return kept;
+        }
+        int[] codes = vector instanceof Vector.Coded coded ? coded.codes() : null;
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
+            rows[kept] = row;
+            kept += (codes != null && codes[row] == codes[row + 1]) || areAlike(vector, row, vector, row + 1) ? 1 : 0;
+        }
+        return kept;
+    }
+
     /** Whether two values are written alike, so 1.0 is not 1.00. */
     public static boolean areAlike(Vector one, int row, Vector other, int otherRow) {
         if (one instanceof Vector.Longs ones && other instanceof Vector.Longs others && ones.form() == others.form()) {
