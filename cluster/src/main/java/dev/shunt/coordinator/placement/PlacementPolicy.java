@@ -1,5 +1,8 @@
 package dev.shunt.coordinator.placement;
 
+import java.util.Collections;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import dev.shunt.ledger.Placement;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -17,13 +20,17 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Spreads replicas and leaders evenly over nodes and hosts, moving as few as it can, and to where their files are. */
+/**
+ * Spreads replicas and leaders evenly over nodes and hosts, at first in {@link Copysets}. Later it moves as few as it can, to where
+ * their files are, and otherwise so that few sets of nodes share a shard.
+ */
 public final class PlacementPolicy {
     private final ClusterShape shape;
     private final SortedSet<NodeId> eligible;
     private final ShardFiles.Locator files;
     private final List<List<NodeId>> replicas = new ArrayList<>();
     private final Map<NodeId, Integer> load = new HashMap<>();
+    private final Map<Set<NodeId>, Integer> shardsBySet = new HashMap<>();
 
     private PlacementPolicy(ClusterShape shape, SortedSet<NodeId> eligible, ShardFiles.Locator files) {
         this.shape = shape;
@@ -37,15 +44,18 @@ public final class PlacementPolicy {
             ClusterShape shape, Placement current, SortedSet<NodeId> eligible, ShardFiles.Locator files) {
         var policy = new PlacementPolicy(shape, eligible, files);
         for (ShardId shard : shape.shards()) {
-            var kept = new ArrayList<>(current.of(shard).stream()
+            var kept = new ArrayList<NodeId>();
+            policy.replicas.add(kept);
+            current.of(shard).stream()
                     .filter(eligible::contains)
                     .limit(shape.replicaCount())
-                    .toList());
-            kept.forEach(node -> policy.load.merge(node, 1, Integer::sum));
-            policy.replicas.add(kept);
+                    .forEach(node -> policy.add(shard.number(), kept.size(), node));
         }
         policy.fill();
         policy.balance();
+        if (current.replicas().isEmpty() && eligible.size() > ClusterShape.REPLICAS) {
+            policy.regroup();
+        }
         List<NodeId> leaders = leaders(policy.replicas);
         for (int shard = 0; shard < leaders.size(); shard++) {
             policy.replicas.get(shard).remove(leaders.get(shard));
@@ -96,11 +106,25 @@ public final class PlacementPolicy {
         return false;
     }
 
+    /** Each node keeps its number of replicas. */
+    private void regroup() {
+        List<List<NodeId>> dealt = Copysets.deal(shape, load);
+        load.replaceAll((_, _) -> 0);
+        shardsBySet.clear();
+        replicas.forEach(List::clear);
+        for (int shard = 0; shard < dealt.size(); shard++) {
+            for (NodeId node : dealt.get(shard)) {
+                add(shard, replicas.get(shard).size(), node);
+            }
+        }
+        balance();
+    }
+
     private void fill() {
         for (int copies = 1; copies <= Math.min(shape.replicaCount(), eligible.size()); copies++) {
             for (int shard = 0; shard < replicas.size(); shard++) {
                 if (replicas.get(shard).size() < copies) {
-                    add(shard, bestFor(shard, ShardFiles.NONE).orElseThrow());
+                    add(shard, copies - 1, bestFor(shard, ShardFiles.NONE).orElseThrow());
                 }
             }
         }
@@ -114,34 +138,63 @@ public final class PlacementPolicy {
         }
     }
 
-    /** Each move puts a replica on a less shared host or a clearly lighter node, so this ends. */
+    /** The heaviest nodes give first, or a few would give so many that they had to be given others. */
     private void balance(ShardFiles worstTarget, Predicate<ShardFiles> movable) {
+        for (Integer level = new TreeSet<>(load.values()).lower(Integer.MAX_VALUE);
+                level != null;
+                level = new TreeSet<>(load.values()).lower(level)) {
+            balance(worstTarget, movable, level > Collections.min(load.values()) ? level : 0);
+        }
+    }
+
+    /** Each move puts a replica on a less shared host or a clearly lighter node, so this ends. */
+    private void balance(ShardFiles worstTarget, Predicate<ShardFiles> movable, int leastLoad) {
         boolean moved = true;
         while (moved) {
             moved = false;
-            for (int shard = 0; shard < replicas.size(); shard++) {
+            int lightest = Collections.min(load.values());
+            for (int shard : thoseOfRareSetsFirst()) {
                 for (NodeId node : List.copyOf(replicas.get(shard)).reversed()) {
-                    moved |= movable.test(filesOn(node, shard)) && improve(shard, node, worstTarget);
+                    moved |= load.get(node) >= leastLoad
+                            && (load.get(node) > lightest + 1 || shape.neighbours(node, replicas.get(shard)) > 1)
+                            && movable.test(filesOn(node, shard))
+                            && improve(shard, node, worstTarget);
                 }
             }
         }
     }
 
+    /** So a node that replaces a lost one takes the replicas that were scattered then. */
+    private List<Integer> thoseOfRareSetsFirst() {
+        List<Integer> sharing = replicas.stream().map(nodes -> shardsBySet.getOrDefault(Set.copyOf(nodes), 0)).toList();
+        return IntStream.range(0, replicas.size()).boxed().sorted(Comparator.comparing(sharing::get)).toList();
+    }
+
     private boolean improve(int shard, NodeId node, ShardFiles worstTarget) {
         List<NodeId> nodes = replicas.get(shard);
         int position = nodes.indexOf(node);
+        shardsBySet.merge(Set.copyOf(nodes), -1, Integer::sum);
         nodes.remove(position);
         load.merge(node, -1, Integer::sum);
         NodeId best = bestFor(shard, worstTarget).orElse(node);
         NodeId chosen = suitability(nodes).compare(best, node) < 0 ? best : node;
-        nodes.add(position, chosen);
-        load.merge(chosen, 1, Integer::sum);
+        add(shard, position, chosen);
         return !chosen.equals(node);
     }
 
-    private void add(int shard, NodeId node) {
-        replicas.get(shard).add(node);
+    private void add(int shard, int position, NodeId node) {
+        List<NodeId> nodes = replicas.get(shard);
+        nodes.add(position, node);
         load.merge(node, 1, Integer::sum);
+        if (nodes.size() == Math.min(shape.replicaCount(), eligible.size())) {
+            shardsBySet.merge(Set.copyOf(nodes), 1, Integer::sum);
+        }
+    }
+
+    private int shardsOn(List<NodeId> others, NodeId node) {
+        var set = new HashSet<>(others);
+        set.add(node);
+        return shardsBySet.getOrDefault(set, 0);
     }
 
     /** Ties are broken differently for each shard, so that a dead node's shards fall to many others. */
@@ -151,6 +204,7 @@ public final class PlacementPolicy {
                 .filter(node -> !nodes.contains(node) && filesOn(node, shard).compareTo(worst) <= 0)
                 .min(suitability(nodes)
                         .thenComparing(node -> filesOn(node, shard))
+                        .thenComparing(node -> -shardsOn(nodes, node))
                         .thenComparingLong(
                                 node -> new SplittableRandom(31L * shard + 65_537L * node.number()).nextLong()));
     }

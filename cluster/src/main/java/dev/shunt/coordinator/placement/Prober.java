@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.placement;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
@@ -128,16 +130,17 @@ public final class Prober {
         return relieved;
     }
 
-    /** The last replica is the least likely to be busy leading. A stand-in has kept no files from before it was made. */
+    /** Many shards have the same holders, which take turns. A stand-in has kept no files from before it was made. */
     private Optional<NodeId> sourceOf(ShardId shard, NodeId repaired) {
         Set<NodeId> unreachable = Optional.ofNullable(roster.reports().get(repaired))
                 .<Set<NodeId>>map(Report::silentPeers)
                 .orElse(Set.of());
         List<NodeId> home = term.state().placement().homeOf(shard);
-        return roster.holders(shard, roster.reports().keySet()).stream()
-                .filter(holder -> !unreachable.contains(holder))
-                .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder))
-                        .thenComparingInt(home::indexOf));
+        var holders = new ArrayList<>(roster.holders(shard, roster.reports().keySet()));
+        holders.removeAll(unreachable);
+        Collections.rotate(holders, shard.number());
+        return holders.stream()
+                .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder)).thenComparing(home::contains));
     }
 
     private void countRefusals(Report report) {

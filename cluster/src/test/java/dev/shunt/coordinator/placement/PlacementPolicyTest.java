@@ -73,6 +73,37 @@ class PlacementPolicyTest {
                 .hasSizeLessThanOrEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 160", "3, 160", "5, 160", "3, 640", "40, 1280"})
+    void fewThreesOfFortyNodesHoldAWholeShard(int hosts, int shards) {
+        ClusterShape shape = shape(40, hosts, shards);
+        Placement placement = place(shape, Placement.NONE, new TreeSet<>(shape.nodes()));
+
+        assertThat(copysets(placement) / (40 * 39 * 38 / 6.0)).isLessThan(0.004);
+        assertThat(placement.replicas()).allMatch(nodes -> shape.hostCount(nodes) == 3);
+        for (NodeId lost : shape.nodes()) {
+            List<NodeId> leaders = PlacementPolicy.leaders(placement.replicas().stream()
+                    .map(nodes -> nodes.stream().filter(node -> !node.equals(lost)).toList())
+                    .toList());
+            assertThat(shape.nodes()).allMatch(node -> Collections.frequency(leaders, node) <= shards / 40 + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40", "3"})
+    void aNodeThatReplacesALostOneTakesItsPlaceInTheSets(int hosts) {
+        ClusterShape shape = shape(40, hosts, 160);
+        var all = new TreeSet<>(shape.nodes());
+        Placement before = place(shape, Placement.NONE, all);
+        Placement without = place(shape, before, all.tailSet(all.first(), false));
+
+        assertThat(copysets(place(shape, without, all))).isLessThanOrEqualTo(copysets(before) + 2);
+    }
+
+    private static long copysets(Placement placement) {
+        return placement.replicas().stream().map(TreeSet::new).distinct().count();
+    }
+
     private static Placement place(ClusterShape shape, Placement current, SortedSet<NodeId> eligible) {
         return PlacementPolicy.place(shape, current, eligible, (_, _) -> ShardFiles.NONE);
     }
