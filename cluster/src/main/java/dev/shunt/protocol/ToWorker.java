@@ -90,6 +90,7 @@ public interface ToWorker {
      * @param latest later than {@code published} while a large load keeps that from moving
      * @param assigned the shards that this node should have a replica of
      * @param repairs for those of them that it lacks, a node to copy from
+     * @param remains for those that no node holds, the nodes that have parts
      * @param lagging those of them of which some replica is behind or away
      * @param slowIn why this node counts as slow, if it does
      * @param relieved the slow or silent nodes that have lost all their leaders
@@ -104,6 +105,7 @@ public interface ToWorker {
             Retention retention,
             SortedSet<ShardId> assigned,
             Map<ShardId, NodeId> repairs,
+            Map<ShardId, List<NodeId>> remains,
             SortedSet<ShardId> lagging,
             Optional<Resource> slowIn,
             KeptFiles files,
@@ -216,7 +218,8 @@ public interface ToWorker {
         }
     }
 
-    record Discard(Fence fence, ShardId shard) {}
+    /** @param replicated the checkpoint that all the replicas which are wanted hold */
+    record Discard(Fence fence, ShardId shard, CheckpointId replicated) {}
 
     record Exchange(long generation, byte[] message) {}
 

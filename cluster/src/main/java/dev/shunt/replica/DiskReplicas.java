@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -112,7 +111,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             while (true) {
                 Thread.sleep(RETRY_INTERVAL);
                 scrubber.retry();
-                salvage(shape.get().nodes());
             }
         });
     }
@@ -121,17 +119,17 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         return new Scrubber(replicas.values(), replicated);
     }
 
-    /** Blocks. */
-    void salvage(List<NodeId> nodes) throws InterruptedException {
-        for (Map.Entry<ShardId, Replica> each : replicas.entrySet()) {
-            try {
-                if (each.getValue().needsSalvage()) {
-                    salvage.run(each.getKey(), each.getValue(), nodes);
-                }
-            } catch (IOException | ExecutionException | RuntimeException e) {
-                LOG.error("The damaged replicas of {} cannot be put together: {}", each.getKey(), e.toString());
-            }
-        }
+    @Override
+    public CompletableFuture<Void> salvage(ShardId shard, List<NodeId> from) {
+        return resources.submit(() -> {
+            salvage.run(shard, replica(shard), from);
+            return null;
+        });
+    }
+
+    @Override
+    public boolean hasPartAfter(ShardId shard, CheckpointId checkpoint) {
+        return replica(shard).expectsAnyAfter(checkpoint);
     }
 
     @Override

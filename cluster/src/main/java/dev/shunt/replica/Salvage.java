@@ -5,8 +5,8 @@ import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
 import dev.shunt.replica.local.Replica;
 import dev.shunt.storage.CheckpointId;
-import dev.shunt.storage.StorageException;
 import dev.shunt.storage.checkpoint.Manifest;
+import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.files.CheckedFiles;
@@ -18,11 +18,14 @@ import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a sound replica out of several damaged ones, for when there is none to copy. A file has the same bytes on every replica, and
+ * Makes a sound replica out of several damaged or partial ones, for when there is none to copy. A file has the same bytes on every replica, and
  * ends in a checksum of each page. So each page is taken from any copy in which it is sound, whichever checkpoint that replica is at.
  */
 final class Salvage {
@@ -41,13 +44,18 @@ final class Salvage {
     private static final Endpoint<ShardId, Remains> REMAINS =
             new Endpoint<>("replica.remains", ShardId.class, Remains.class);
     private static final long OFFER_PATIENCE_SECONDS = 10;
+    private static final Duration WAIT_FOR_NODES = Duration.ofSeconds(1);
+    private static final Duration WAIT_AFTER_A_FAILURE = Duration.ofSeconds(5);
     private static final int PIECE_BYTES = 128 * NewFile.PAGE_BYTES;
 
     private final Transport transport;
     private final Downloader downloader;
 
-    /** @param held the checkpoints among the manifests that it has whole */
-    record Remains(Offer offer, List<Manifest> manifests, List<CheckpointId> held) {}
+    /**
+     * @param held the checkpoints among the manifests that it has whole
+     * @param names of all the files in its folder
+     */
+    record Remains(Offer offer, List<Manifest> manifests, List<CheckpointId> held, Set<String> names) {}
 
     /** {@code replicas} is empty for a shard that this node has none of. */
     Salvage(Transport transport, FileServer server, Function<ShardId, Optional<Replica>> replicas) {
@@ -63,26 +71,52 @@ final class Salvage {
                                 manifests.stream()
                                         .map(Manifest::id)
                                         .filter(files::holds)
-                                        .toList())));
+                                        .toList(),
+                                namesIn(files))));
+    }
+
+    private static Set<String> namesIn(ReplicaFiles files) {
+        try {
+            return Set.copyOf(files.checked().folder().names());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Blocks. If it throws, the replica has lost nothing. */
-    void run(ShardId shard, Replica replica, List<NodeId> nodes)
+    void run(ShardId shard, Replica replica, List<NodeId> nodes) throws CopyPostponedException, InterruptedException {
+        boolean done;
+        try {
+            done = attempt(shard, replica, nodes);
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            LOG.error("The damaged replicas of {} cannot be put together: {}", shard, e.toString());
+            throw new CopyPostponedException(e.toString(), WAIT_AFTER_A_FAILURE);
+        }
+        if (!done) {
+            throw new CopyPostponedException("no node that is up has some file of " + shard, WAIT_FOR_NODES);
+        }
+    }
+
+    /** False if there is no need, or it takes more nodes. */
+    private boolean attempt(ShardId shard, Replica replica, List<NodeId> nodes)
             throws IOException, InterruptedException, ExecutionException {
         CheckpointId recorded = replica.newestRecorded();
         Map<NodeId, Remains> remains = remainsOf(shard, nodes);
         try (Replica.Repair repair = replica.beginRepair()) {
-            if (remains.size() < 2 || remains.values().stream().anyMatch(each -> each.held.contains(recorded))) {
-                return;
-            }
-            Manifest manifest = remains.values().stream()
+            Optional<Manifest> manifest = remains.values().stream()
                     .flatMap(each -> each.manifests.stream())
                     .filter(each -> each.id().equals(recorded))
                     .findFirst()
-                    .orElseThrow(() -> new StorageException("No replica has the manifest of " + recorded));
+                    .filter(found -> found.files().stream()
+                            .allMatch(file ->
+                                    remains.values().stream().anyMatch(each -> each.names.contains(file.name()))));
+            if (manifest.isEmpty() || remains.values().stream().anyMatch(each -> each.held.contains(recorded))) {
+                return false;
+            }
             repair.findAllDamage();
-            repair.copy(List.of(manifest), recorded, file -> pieces -> putTogether(file, remains, pieces));
-            LOG.warn("The replica of {} has been put together from {} damaged ones", shard, remains.size());
+            repair.copy(List.of(manifest.get()), recorded, file -> pieces -> putTogether(file, remains, pieces));
+            LOG.warn("The replica of {} has been put together from {} damaged or partial ones", shard, remains.size());
+            return true;
         } finally {
             remains.forEach((node, each) -> {
                 var _ = transport.send(node, Repairs.WITHDRAW, each.offer);
@@ -106,6 +140,7 @@ final class Salvage {
     private void putTogether(RunFile file, Map<NodeId, Remains> remains, Consumer<byte[]> pieces)
             throws InterruptedException {
         var sources = new TreeMap<>(remains);
+        sources.values().removeIf(each -> !each.names.contains(file.name()));
         long contentBytes = NewFile.contentBytes(file);
         var checksums = new ByteWriter();
         for (long offset = 0; offset < contentBytes; offset += PIECE_BYTES) {

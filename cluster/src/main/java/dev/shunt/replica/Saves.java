@@ -1,6 +1,6 @@
 package dev.shunt.replica;
 
-import dev.shunt.loop.Futures;
+import dev.shunt.replica.Replication.Receipt;
 import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
@@ -24,14 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -98,17 +96,12 @@ final class Saves {
     /** Only the flush can fail it. A follower that misses the file fetches it with the checkpoint. */
     private CompletableFuture<?> sendAhead(ShardId shard, Led state, ReplicaFiles files, RunFile file) {
         state.upcoming.add(file);
-        Followers followers = state.followers;
         Offer offer = server.offer(files, List.of(file));
+        Duration grace = Followers.GRACE.plusMillis(file.bytes() / SLOWEST_BYTES_EACH_MILLISECOND);
         return CompletableFuture.allOf(
-                followers.awaitEnough(
-                        ask(followers, AHEAD, new Ahead(shard, offer), offer, file.name() + " of " + shard),
-                        after(Followers.GRACE.plusMillis(file.bytes() / SLOWEST_BYTES_EACH_MILLISECOND))),
+                send(state.followers, AHEAD, _ -> new Ahead(shard, offer), offer, grace, file.name() + " of " + shard)
+                        .enough(),
                 CompletableFuture.runAsync(() -> files.flush(file), resources.executor()));
-    }
-
-    private static Consumer<Runnable> after(Duration delay) {
-        return CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)::execute;
     }
 
     CompletableFuture<ShardReplicas.Save> save(
@@ -147,47 +140,54 @@ final class Saves {
         ReplicaFiles files = replica.files().orElseThrow(lost);
         upcoming.removeIf(file -> !files.isPinned(file) || written.newFiles().contains(file));
         Offer offer = server.offer(files, written.newFiles());
-        Map<NodeId, CompletableFuture<Boolean>> replies = ask(
+        Set<RunFile> later = Set.copyOf(upcoming);
+        Replication replication = send(
                 followers,
                 STAGE,
-                new Stage(shard, manifest, offer, Set.copyOf(upcoming)),
+                node -> new Stage(
+                        shard, manifest, offer, later, !followers.all().contains(node)),
                 offer,
+                Followers.GRACE,
                 manifest.id() + " of " + shard);
-        CompletableFuture<?> waited = followers.awaitEnough(replies, after(Followers.GRACE));
         written.newFiles().forEach(files::flush);
         if (!replica.stage(manifest).get()) {
             throw lost.get();
         }
-        waited.get();
-        SortedSet<NodeId> holders = Followers.holders(replies);
+        replication.enough().get();
+        SortedSet<NodeId> holders = replication.holders();
         holders.add(transport.self());
         return holders;
     }
 
     /** The offer stands until all have answered, as a follower that was not waited for goes on downloading. */
-    private <T> Map<NodeId, CompletableFuture<Boolean>> ask(
-            Followers followers, Endpoint<T, Staged> endpoint, T request, Offer offer, String what) {
+    private <T> Replication send(
+            Followers followers,
+            Endpoint<T, Staged> endpoint,
+            Function<NodeId, T> request,
+            Offer offer,
+            Duration grace,
+            String what) {
         Duration patience = Duration.ofMillis(PATIENCE_MILLIS + offer.bytes() / SLOWEST_BYTES_EACH_MILLISECOND);
-        Map<NodeId, CompletableFuture<Boolean>> replies = new TreeMap<>();
-        for (NodeId follower : followers.all()) {
-            replies.put(
-                    follower,
-                    whileItReads(
-                                    follower,
-                                    transport.call(follower, endpoint, request).thenApply(Staged::holds),
-                                    patience)
-                            .exceptionally(failure -> {
-                                LOG.info("{} did not stage {}: {}", follower, what, failure.toString());
-                                return false;
-                            }));
-        }
-        var _ = Futures.all(replies.values()).thenRun(() -> server.withdraw(offer.id()));
-        return replies;
+        var replication = new Replication(
+                followers,
+                node -> whileItReads(
+                                node,
+                                transport
+                                        .call(node, endpoint, request.apply(node))
+                                        .thenApply(Staged::receipt),
+                                patience)
+                        .exceptionally(failure -> {
+                            LOG.info("{} did not stage {}: {}", node, what, failure.toString());
+                            return Receipt.NOTHING;
+                        }),
+                CompletableFuture.delayedExecutor(grace.toMillis(), TimeUnit.MILLISECONDS)::execute);
+        var _ = replication.ended().thenRun(() -> server.withdraw(offer.id()));
+        return replication;
     }
 
     /** All shards' files share the link, so a follower is not late for as long as it goes on fetching any of them. */
-    private CompletableFuture<Boolean> whileItReads(
-            NodeId follower, CompletableFuture<Boolean> reply, Duration patience) {
+    private CompletableFuture<Receipt> whileItReads(
+            NodeId follower, CompletableFuture<Receipt> reply, Duration patience) {
         return reply.copy()
                 .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(
@@ -197,6 +197,9 @@ final class Saves {
     }
 
     private Staged follow(NodeId leader, Stage stage) throws IOException, InterruptedException, ExecutionException {
+        if (stage.forASpare() && !hasRoomFor(stage.offer())) {
+            return new Staged(Receipt.NOTHING);
+        }
         Replica replica = replicas.apply(stage.shard());
         Arrivals arrivals = replica.arrivals().get();
         arrivals.expect(stage.manifest());
@@ -204,25 +207,33 @@ final class Saves {
         for (RunFile file : stage.offer().files()) {
             arrivals.fetch(file, downloader.source(leader, stage.offer(), file));
         }
-        return new Staged(replica.stage(stage.manifest()).get());
+        if (replica.stage(stage.manifest()).get()) {
+            return new Staged(Receipt.ALL);
+        }
+        return new Staged(
+                replica.stagePart(stage.manifest(), stage.offer().files()).get() ? Receipt.NEW_FILES : Receipt.NOTHING);
+    }
+
+    private boolean hasRoomFor(Offer offer) {
+        return offer.bytes() + ShardReplicas.Pressure.LEAST_FREE_DISK_BYTES <= freeDiskBytes.getAsLong();
     }
 
     private Staged follow(NodeId leader, Ahead ahead) throws IOException, InterruptedException, ExecutionException {
-        if (ahead.offer().bytes() + ShardReplicas.Pressure.LEAST_FREE_DISK_BYTES > freeDiskBytes.getAsLong()) {
-            return new Staged(false);
+        if (!hasRoomFor(ahead.offer())) {
+            return new Staged(Receipt.NOTHING);
         }
         Arrivals arrivals = replicas.apply(ahead.shard()).arrivals().get();
         for (RunFile file : ahead.offer().files()) {
             arrivals.keepAhead(file);
             arrivals.fetch(file, aheadDownloader.source(leader, ahead.offer(), file));
         }
-        return new Staged(true);
+        return new Staged(Receipt.ALL);
     }
 
     /** @param upcoming the files that went ahead, and that a later checkpoint may still name */
-    record Stage(ShardId shard, Manifest manifest, Offer offer, Set<RunFile> upcoming) {}
+    record Stage(ShardId shard, Manifest manifest, Offer offer, Set<RunFile> upcoming, boolean forASpare) {}
 
     record Ahead(ShardId shard, Offer offer) {}
 
-    record Staged(boolean holds) {}
+    record Staged(Receipt receipt) {}
 }

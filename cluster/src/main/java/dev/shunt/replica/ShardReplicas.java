@@ -6,6 +6,7 @@ import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Space;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -36,7 +37,7 @@ public interface ShardReplicas {
 
     /**
      * Cuts a checkpoint of a led shard at its last seal, before returning. Then, while work goes on, stages it here and
-     * on the followers. A follower that lacks the parent takes the new files too, for the repair that is under way. There is one
+     * on the followers. A follower that lacks the parent takes the new files too, as their third copy and for its repair. There is one
      * save at a time for each state, and {@code parent} is the one before, which the log has recorded.
      */
     CompletableFuture<Save> save(ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers);
@@ -56,6 +57,12 @@ public interface ShardReplicas {
      * {@link CopyPostponedException}.
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
+
+    /** Like {@link #repair}, when no node holds the recorded checkpoint, but these have parts of the shard. */
+    CompletableFuture<Void> salvage(ShardId shard, List<NodeId> from);
+
+    /** Whether it has been sent files of a later checkpoint, of which it may have the third copy. */
+    boolean hasPartAfter(ShardId shard, CheckpointId checkpoint);
 
     /** While this is on, repairs leave most of this node's link to its clients and the log. */
     void spareTheNetwork(boolean spare);

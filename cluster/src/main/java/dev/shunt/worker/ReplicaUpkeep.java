@@ -9,12 +9,14 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,14 +56,9 @@ final class ReplicaUpkeep {
         replicas.spareTheNetwork(probe.slowIn().equals(Optional.of(Resource.NETWORK)));
         learn(probe.checkpoint());
         assigned = probe.assigned();
-        probe.repairs().forEach((shard, source) -> {
-            if (repairing.size() < REPAIRS_AT_ONCE
-                    && !postponed.contains(shard)
-                    && !replicas.holds(shard, recorded)
-                    && repairing.add(shard)) {
-                repair(shard, source);
-            }
-        });
+        probe.repairs()
+                .forEach((shard, source) -> repair(shard, List.of(source), () -> replicas.repair(shard, source)));
+        probe.remains().forEach((shard, sources) -> repair(shard, sources, () -> replicas.salvage(shard, sources)));
     }
 
     SortedSet<ShardId> held(Set<ShardId> wanted) {
@@ -72,16 +69,25 @@ final class ReplicaUpkeep {
     }
 
     /** Whatever the order says, a replica that is wanted here or is still up to date is kept. */
-    CompletableFuture<Void> discard(ShardId shard) {
-        if (assigned.contains(shard) || repairing.contains(shard) || replicas.holds(shard, recorded)) {
+    CompletableFuture<Void> discard(ShardId shard, CheckpointId replicated) {
+        if (assigned.contains(shard)
+                || repairing.contains(shard)
+                || replicas.holds(shard, recorded)
+                || replicas.hasPartAfter(shard, replicated)) {
             throw Worker.refusal(shard + " is still in use");
         }
         return replicas.discard(shard);
     }
 
-    private void repair(ShardId shard, NodeId source) {
+    private void repair(ShardId shard, List<NodeId> sources, Supplier<CompletableFuture<Void>> copy) {
+        if (repairing.size() >= REPAIRS_AT_ONCE
+                || postponed.contains(shard)
+                || replicas.holds(shard, recorded)
+                || !repairing.add(shard)) {
+            return;
+        }
         loop.await(
-                replicas.repair(shard, source),
+                copy.get(),
                 _ -> {
                     repairing.remove(shard);
                     onReplaced.accept(shard);
@@ -93,7 +99,7 @@ final class ReplicaUpkeep {
                         postponed.add(shard);
                         loop.schedule(later.retryAfter(), () -> postponed.remove(shard));
                     } else {
-                        LOG.warn("could not copy {} from {}: {}", shard, source, failure.toString());
+                        LOG.warn("could not copy {} from {}: {}", shard, sources, failure.toString());
                     }
                 });
     }

@@ -194,7 +194,7 @@ public final class Worker {
 
     private CompletableFuture<Void> discard(ToWorker.Discard order) {
         check(order.fence());
-        return upkeep.discard(order.shard());
+        return upkeep.discard(order.shard(), order.replicated());
     }
 
     private GenerationRun run(ToWorker.Fence fence, long generation) {

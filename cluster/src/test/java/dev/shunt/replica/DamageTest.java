@@ -209,7 +209,7 @@ class DamageTest {
         damageAndFindOut(B, ROWS * 30L);
 
         var salvager = new NodeId(node);
-        rig.node(salvager).salvage(List.of(A, B, C));
+        rig.salvage(salvager);
 
         assertThat(rig.node(salvager).holds(SHARD, rig.recorded)).isTrue();
         assertRows(rig.lead(salvager), SPACE, ROWS);
@@ -221,7 +221,7 @@ class DamageTest {
         rig.checkpoint(B, C);
         List<Path> files = List.of(damageAndFindOut(A), damageAndFindOut(B), damageAndFindOut(C));
 
-        rig.node(A).salvage(List.of(A, B, C));
+        rig.salvage(A);
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
         assertThat(files).allMatch(Files::exists);
@@ -237,7 +237,7 @@ class DamageTest {
         Rig.flipMiddleByte(rig.files(C, "installed").getFirst());
         rig.start(C);
 
-        rig.node(A).salvage(List.of(A, B, C));
+        rig.salvage(A);
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
     }
@@ -265,7 +265,7 @@ class DamageTest {
             rig.network.watchRequests("replica.read", _ -> cut(runs.getFirst(), ROWS * 70L));
         }
 
-        rig.node(A).salvage(List.of(A, B, C));
+        rig.salvage(A);
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
         assertRows(rig.lead(A), SPACE, ROWS);
@@ -287,7 +287,7 @@ class DamageTest {
             rig.node(node).install(rig.recorded).join();
         }
 
-        rig.node(A).salvage(List.of(A, B, C));
+        rig.salvage(A);
 
         assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
     }

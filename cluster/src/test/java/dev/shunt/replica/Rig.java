@@ -93,6 +93,14 @@ final class Rig implements AutoCloseable {
         return state;
     }
 
+    /** From all that are up, whether or not that succeeds. */
+    void salvage(NodeId node) {
+        node(node)
+                .salvage(SHARD, List.copyOf(nodes.keySet()))
+                .exceptionally(_ -> null)
+                .join();
+    }
+
     CheckpointId next() {
         return new CheckpointId(generation, recorded.number() + 1);
     }

@@ -26,6 +26,7 @@ import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -211,6 +212,7 @@ class RareRacesTest {
                 keepAll,
                 new TreeSet<>(repairs.keySet()),
                 repairs,
+                Map.of(),
                 new TreeSet<>(),
                 Optional.empty(),
                 KeptFiles.ALL,

@@ -8,7 +8,6 @@ import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
-import dev.shunt.replica.Followers;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +39,7 @@ final class Checkpointer {
     private final Roster roster;
     private final GenerationWorkers workers;
     private final ReplayDebt debt;
+    private final CheckpointCopies copies;
     private boolean saving;
     private boolean onOneHost;
     private boolean hasUnsavedStep;
@@ -63,6 +61,7 @@ final class Checkpointer {
         this.term = term;
         this.roster = roster;
         this.workers = workers;
+        copies = new CheckpointCopies(term, roster, workers.generation().leaders());
         cutAt = term.loop().now();
         recordedAt = cutAt.minus(FRESH_FOR);
     }
@@ -148,7 +147,7 @@ final class Checkpointer {
         SortedSet<NodeId> usable = roster.usable();
         workers.order(
                 ToWorker.CUT,
-                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, followers(node, usable)),
+                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, copies.followers(node, usable)),
                 _ -> {
                     resume.run();
                     workers.order(
@@ -191,46 +190,6 @@ final class Checkpointer {
     }
 
     boolean canBeDurable() {
-        SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream()
-                .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
-    }
-
-    private Map<ShardId, Followers> followers(NodeId leader, SortedSet<NodeId> usable) {
-        var followers = new TreeMap<ShardId, Followers>();
-        for (ShardId shard : term.shape().shards()) {
-            if (workers.generation().leaders().get(shard.number()).equals(leader)) {
-                followers.put(shard, followersOf(shard, leader, usable));
-            }
-        }
-        return followers;
-    }
-
-    /** A slow node is sent nothing unless its copy is needed. It fetches what it lacks at its own pace. */
-    private Followers followersOf(ShardId shard, NodeId leader, SortedSet<NodeId> usable) {
-        SortedSet<NodeId> all = copies(shard, usable);
-        all.remove(leader);
-        var sufficient = new TreeSet<>(all);
-        sufficient.removeIf(follower -> !term.shape().isDurable(List.of(leader, follower)));
-        if (roster.holders(shard, sufficient).stream().anyMatch(follower -> !roster.isSlow(follower))) {
-            all.removeIf(roster::isSlow);
-            sufficient.removeIf(roster::isSlow);
-        }
-        // A cluster on two hosts may go on with one, but waits for the other for as long as that is there.
-        var elsewhere = new TreeSet<>(sufficient);
-        elsewhere.removeIf(follower -> term.shape().hostCount(List.of(leader, follower)) == 1);
-        return new Followers(all, roster.holders(shard, elsewhere).isEmpty() ? sufficient : elsewhere);
-    }
-
-    /** A replica that is being moved stays up to date in its old place until the new ones have caught up. */
-    private SortedSet<NodeId> copies(ShardId shard, SortedSet<NodeId> usable) {
-        var copies = new TreeSet<>(term.state().placement().of(shard));
-        copies.retainAll(usable);
-        if (roster.holders(shard, copies).size() < term.shape().replicaCount()
-                && !term.state().checkpoint().id().equals(CheckpointId.ORIGIN)) {
-            copies.addAll(roster.holders(shard, usable));
-        }
-        copies.add(workers.generation().leaders().get(shard.number()));
-        return copies;
+        return copies.canBeDurable();
     }
 }

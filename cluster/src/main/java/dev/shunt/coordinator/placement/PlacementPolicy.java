@@ -1,13 +1,11 @@
 package dev.shunt.coordinator.placement;
 
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import dev.shunt.ledger.Placement;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +16,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Spreads replicas and leaders evenly over nodes and hosts, at first in {@link Copysets}. Later it moves as few as it can, to where
@@ -166,8 +166,13 @@ public final class PlacementPolicy {
 
     /** So a node that replaces a lost one takes the replicas that were scattered then. */
     private List<Integer> thoseOfRareSetsFirst() {
-        List<Integer> sharing = replicas.stream().map(nodes -> shardsBySet.getOrDefault(Set.copyOf(nodes), 0)).toList();
-        return IntStream.range(0, replicas.size()).boxed().sorted(Comparator.comparing(sharing::get)).toList();
+        List<Integer> sharing = replicas.stream()
+                .map(nodes -> shardsBySet.getOrDefault(Set.copyOf(nodes), 0))
+                .toList();
+        return IntStream.range(0, replicas.size())
+                .boxed()
+                .sorted(Comparator.comparing(sharing::get))
+                .toList();
     }
 
     private boolean improve(int shard, NodeId node, ShardFiles worstTarget) {

@@ -1,7 +1,5 @@
 package dev.shunt.coordinator.placement;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
@@ -16,6 +14,8 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.TransportException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,6 +93,7 @@ public final class Prober {
         ClusterState state = term.state();
         var assigned = new TreeSet<ShardId>();
         var repairs = new TreeMap<ShardId, NodeId>();
+        var remains = new TreeMap<ShardId, List<NodeId>>();
         var lagging = new TreeSet<ShardId>();
         for (ShardId shard : term.shape().shards()) {
             if (state.placement().of(shard).contains(node)) {
@@ -101,7 +102,10 @@ public final class Prober {
                     lagging.add(shard);
                 }
                 if (!roster.holds(node, shard)) {
-                    sourceOf(shard, node).ifPresent(source -> repairs.put(shard, source));
+                    sourceOf(shard, node)
+                            .ifPresentOrElse(
+                                    source -> repairs.put(shard, source),
+                                    () -> remainsOf(shard).ifPresent(nodes -> remains.put(shard, nodes)));
                 }
             }
         }
@@ -117,6 +121,7 @@ public final class Prober {
                 retention,
                 assigned,
                 repairs,
+                remains,
                 lagging,
                 roster.slowIn(node),
                 term.ledger().keptFiles(),
@@ -140,7 +145,19 @@ public final class Prober {
         holders.removeAll(unreachable);
         Collections.rotate(holders, shard.number());
         return holders.stream()
-                .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder)).thenComparing(home::contains));
+                .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder))
+                        .thenComparing(home::contains));
+    }
+
+    private Optional<List<NodeId>> remainsOf(ShardId shard) {
+        List<NodeId> nodes = roster.reports().keySet().stream()
+                .filter(node -> roster.hasFilesOf(node, shard))
+                .toList();
+        return Optional.of(nodes)
+                .filter(_ -> nodes.size() > 1
+                        && roster.isSettled()
+                        && roster.isCurrent()
+                        && roster.holders(shard, nodes).isEmpty());
     }
 
     private void countRefusals(Report report) {

@@ -93,8 +93,7 @@ public final class ReplicaKeeper {
         if (roster.holds(node, shard)) {
             return ShardFiles.CURRENT;
         }
-        ToWorker.Report report = roster.reports().get(node);
-        return report != null && report.present().contains(shard) ? ShardFiles.BEHIND : ShardFiles.NONE;
+        return roster.hasFilesOf(node, shard) ? ShardFiles.BEHIND : ShardFiles.NONE;
     }
 
     private long freeDiskBytes(NodeId node) {
@@ -139,8 +138,12 @@ public final class ReplicaKeeper {
         roster.reports()
                 .forEach((node, report) -> report.present().stream()
                         .filter(shard -> isSurplus(node, shard))
-                        .forEach(
-                                shard -> orders.add(Map.entry(node, new ToWorker.Discard(roster.fence(node), shard)))));
+                        .forEach(shard -> orders.add(Map.entry(
+                                node,
+                                new ToWorker.Discard(
+                                        roster.fence(node),
+                                        shard,
+                                        term.state().checkpoint().id())))));
         if (!orders.isEmpty()) {
             discarding = true;
             term.afterwards(

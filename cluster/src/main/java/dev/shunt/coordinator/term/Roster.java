@@ -213,6 +213,11 @@ public final class Roster {
                 || (known.checkpoint.equals(recorded) && known.shards.contains(shard));
     }
 
+    /** Whether the node is up and has anything of the shard, however old. */
+    public boolean hasFilesOf(NodeId node, ShardId shard) {
+        return up.containsKey(node) && up.get(node).present().contains(shard);
+    }
+
     public FileCopies files() {
         return files;
     }

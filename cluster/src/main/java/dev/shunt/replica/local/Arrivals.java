@@ -26,6 +26,7 @@ public final class Arrivals {
 
     Arrivals(ReplicaFiles files) {
         this.files = files;
+        files.partlyStaged().forEach(this::expect);
     }
 
     ReplicaFiles files() {
@@ -51,7 +52,7 @@ public final class Arrivals {
     }
 
     public synchronized void expect(Manifest manifest) {
-        expected.computeIfAbsent(manifest, _ -> files.pin(manifest.files()));
+        expected.computeIfAbsent(manifest, _ -> files.pin(manifest));
         // On a full disk, the files of an attempt that failed must make room for the next.
         expected().stream()
                 .filter(other -> other.id().precedes(manifest.id())

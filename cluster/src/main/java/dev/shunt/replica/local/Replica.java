@@ -119,6 +119,22 @@ public final class Replica {
         });
     }
 
+    /** Keeps some files of a checkpoint, with its manifest, through a crash. Says whether they are all here. */
+    public CompletableFuture<Boolean> stagePart(Manifest manifest, List<RunFile> part) {
+        return call(() -> {
+            if (arrivals == null || !part.stream().allMatch(arrivals.files()::has)) {
+                return false;
+            }
+            arrivals.files().stagePart(manifest);
+            return true;
+        });
+    }
+
+    public boolean expectsAnyAfter(CheckpointId checkpoint) {
+        Arrivals open = arrivals;
+        return open != null && open.expected().stream().anyMatch(manifest -> checkpoint.precedes(manifest.id()));
+    }
+
     public CompletableFuture<Void> install(CheckpointId recorded) {
         learn(recorded);
         return run(() -> {
@@ -177,14 +193,6 @@ public final class Replica {
                     Stream.concat(files.manifests().stream(), arrivals.expected().stream())
                             .toList());
         });
-    }
-
-    /** Whether damage keeps it from holding the checkpoint that it should, and no copy is on its way. */
-    public boolean needsSalvage() {
-        return hasDamage()
-                && repairs.get() == 0
-                && !newestRecorded.equals(CheckpointId.ORIGIN)
-                && !holds(newestRecorded);
     }
 
     private boolean hasDamage() {

@@ -83,7 +83,8 @@ class PlacementPolicyTest {
         assertThat(placement.replicas()).allMatch(nodes -> shape.hostCount(nodes) == 3);
         for (NodeId lost : shape.nodes()) {
             List<NodeId> leaders = PlacementPolicy.leaders(placement.replicas().stream()
-                    .map(nodes -> nodes.stream().filter(node -> !node.equals(lost)).toList())
+                    .map(nodes ->
+                            nodes.stream().filter(node -> !node.equals(lost)).toList())
                     .toList());
             assertThat(shape.nodes()).allMatch(node -> Collections.frequency(leaders, node) <= shards / 40 + 1);
         }

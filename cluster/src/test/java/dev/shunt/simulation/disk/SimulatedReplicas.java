@@ -1,7 +1,10 @@
 package dev.shunt.simulation.disk;
 
 import dev.shunt.loop.EventLoop;
+import dev.shunt.loop.Futures;
 import dev.shunt.replica.Followers;
+import dev.shunt.replica.Replication;
+import dev.shunt.replica.Replication.Receipt;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
@@ -107,18 +110,18 @@ public final class SimulatedReplicas implements ShardReplicas {
             return CompletableFuture.failedFuture(new StorageException("the disk failed"));
         }
         var stage = new Stage(shard, statesOf(shard).getLast().cut(parent, checkpoint));
-        var replies = new TreeMap<NodeId, CompletableFuture<Boolean>>();
-        for (NodeId follower : followers.all()) {
-            replies.put(
-                    follower,
-                    transport.call(follower, STAGE, stage).handle((holds, failure) -> failure == null && holds));
-        }
-        CompletableFuture<Void> waited = followers.awaitEnough(replies, task -> thread.schedule(Followers.GRACE, task));
-        return stage(stage).thenCombine(waited, (holds, _) -> {
+        var replication = new Replication(
+                followers,
+                node -> transport
+                        .call(node, STAGE, stage)
+                        .thenApply(holds -> holds ? Receipt.ALL : Receipt.NEW_FILES)
+                        .exceptionally(_ -> Receipt.NOTHING),
+                task -> thread.schedule(Followers.GRACE, task));
+        return stage(stage).thenCombine(replication.enough(), (holds, _) -> {
             if (!holds) {
                 throw new StorageException("the leader no longer holds the parent");
             }
-            SortedSet<NodeId> holders = Followers.holders(replies);
+            SortedSet<NodeId> holders = replication.holders();
             holders.add(transport.self());
             return new Save(holders, Map.of());
         });
@@ -133,6 +136,23 @@ public final class SimulatedReplicas implements ShardReplicas {
         return transport
                 .call(from, EXPORT, shard)
                 .thenComposeAsync(copy -> unreliably(() -> adopt(shard, copy)), download);
+    }
+
+    @Override
+    public CompletableFuture<Void> salvage(ShardId shard, List<NodeId> from) {
+        return Futures.all(from.stream()
+                        .map(node -> transport.call(node, EXPORT, shard))
+                        .toList())
+                .thenCompose(copies -> unreliably(() -> {
+                    world.count("disk: put a replica together", transport.self(), shard);
+                    copies.forEach(copy -> adopt(shard, copy));
+                    return null;
+                }));
+    }
+
+    @Override
+    public boolean hasPartAfter(ShardId shard, CheckpointId checkpoint) {
+        return disk.get(shard).staged().stream().anyMatch(file -> checkpoint.precedes(file.id()));
     }
 
     @Override

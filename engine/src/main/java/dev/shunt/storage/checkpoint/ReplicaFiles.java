@@ -6,6 +6,7 @@ import dev.shunt.trace.files.Folder;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.work.WorkFailure;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,8 @@ import java.util.zip.CRC32C;
 public final class ReplicaFiles {
     private static final String INSTALLED = "installed";
     private static final Pattern STAGED = Pattern.compile("g(\\d{1,18})n(\\d{1,18})\\.staged");
+
+    private static final String PARTIAL = ".partial";
 
     /** The next checkpoint waits for an install, so a larger file is left to the scrub. It was checked as it came. */
     private static final long MOST_BYTES_READ_AGAIN = 16 << 20;
@@ -247,14 +250,38 @@ public final class ReplicaFiles {
     public synchronized boolean stage(Manifest manifest) {
         if (!holds(manifest.id()) && manifest.files().stream().allMatch(this::has)) {
             String name = nameOf(manifest.id());
-            try (var draft = new Draft(name)) {
-                draft.append(manifest.toBytes());
-                draft.publish(() -> CheckedFiles.run(name, folder::sync));
-            }
+            write(manifest, name);
             manifests.put(name, manifest);
             damaged.remove(name);
         }
         return holds(manifest.id());
+    }
+
+    private void write(Manifest manifest, String name) {
+        try (var draft = new Draft(name)) {
+            draft.append(manifest.toBytes());
+            draft.publish(() -> CheckedFiles.run(name, folder::sync));
+        }
+    }
+
+    /** Writes the manifest of a {@linkplain #pin(Manifest) pinned} checkpoint of which only some files are here. */
+    public synchronized void stagePart(Manifest manifest) {
+        write(manifest, nameOf(manifest.id()) + PARTIAL);
+    }
+
+    /** Those that an earlier process left. */
+    public synchronized List<Manifest> partlyStaged() {
+        var found = new ArrayList<Manifest>();
+        for (String name : inherited) {
+            try {
+                if (name.endsWith(PARTIAL)) {
+                    found.add(Manifest.read(checked, name));
+                }
+            } catch (WorkFailure.DamagedFile _) {
+                // The replica holds no checkpoint by it, and its files stay all the same.
+            }
+        }
+        return found;
     }
 
     /**
@@ -322,6 +349,13 @@ public final class ReplicaFiles {
     /** A file that neither a manifest nor another pin names may be on its way out, so ask {@link #recover} about such a one. */
     public Pin pin(Collection<RunFile> files) {
         return pinNames(files.stream().map(RunFile::name).toList());
+    }
+
+    /** Its files, and what {@link #stagePart} writes. */
+    public Pin pin(Manifest manifest) {
+        return pinNames(
+                Stream.concat(manifest.files().stream().map(RunFile::name), Stream.of(nameOf(manifest.id()) + PARTIAL))
+                        .toList());
     }
 
     /** For a file that is about to be made. */
