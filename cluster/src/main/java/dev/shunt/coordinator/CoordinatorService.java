@@ -103,6 +103,10 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.SOURCE_OFFSETS,
                 (_, point) -> loop.submit(() -> current().sourceOffsetsAt(point)));
         transport.serve(
+                ToCoordinator.CHECKPOINT,
+                (_, _) -> CompletableFuture.completedFuture(
+                        ledger.state().checkpoint().id()));
+        transport.serve(
                 Import.PROGRESS, (_, _) -> loop.submit(() -> current().imports().progress()));
         transport.serve(
                 Import.STEP,

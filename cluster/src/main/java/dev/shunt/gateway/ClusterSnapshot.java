@@ -21,6 +21,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -62,6 +63,10 @@ final class ClusterSnapshot implements Snapshot {
 
     ToCoordinator.Frontier frontier() {
         return frontier;
+    }
+
+    Collection<Store> stores() {
+        return version.stores().values();
     }
 
     ToCoordinator.FetchLayout layout() {

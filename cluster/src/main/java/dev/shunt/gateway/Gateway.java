@@ -7,6 +7,7 @@ import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
+import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -198,6 +199,17 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
         return pin(FindFrontier.latest(atLeast, flush));
+    }
+
+    @Override
+    public Changelog changelog(String view) {
+        ClusterSnapshot snapshot = pin(FindFrontier.latest(CommitPoint.START, false));
+        try {
+            return new ClusterChangelog(view, snapshot, transport, coordinator, pins::isRelieved);
+        } catch (RuntimeException failure) {
+            snapshot.close();
+            throw failure;
+        }
     }
 
     @Override

@@ -43,6 +43,17 @@ final class RemoteScan implements RowCursor {
                 request -> expect(request.node, transport.call(request.node, ToWorker.OPEN_SCAN, request.scan)));
     }
 
+    /** For a scan that the caller has opened on one node. */
+    RemoteScan(
+            Transport transport,
+            NodeId node,
+            CompletableFuture<Page> first,
+            long ticket,
+            Predicate<NodeId> isRelieved) {
+        this(transport, List.of(), ticket, isRelieved);
+        expect(node, first);
+    }
+
     @Override
     public Object[] next() {
         while (rowsLeft == 0) {
@@ -95,15 +106,20 @@ final class RemoteScan implements RowCursor {
     }
 
     private Page await(Pending next) {
+        return await(next.node, next.counted, isRelieved);
+    }
+
+    /** A node's failure becomes the loss of the read's point. */
+    static <R> R await(NodeId node, CompletableFuture<R> reply, Predicate<NodeId> isRelieved) {
         try {
-            return ShardReplies.await(next.node, next.counted, isRelieved);
+            return ShardReplies.await(node, reply, isRelieved);
         } catch (InterruptedException _) {
             throw CoordinatorLink.cancelled();
         } catch (ExecutionException failure) {
             if (Futures.cause(failure) instanceof SqlException refusal && !isLoss(refusal.state())) {
                 throw refusal;
             }
-            throw lost(next.node, Futures.cause(failure).getMessage());
+            throw lost(node, Futures.cause(failure).getMessage());
         }
     }
 

@@ -70,10 +70,15 @@ public record SetAsides(List<SetAside> all) {
         Set<StoreId> stopped =
                 all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
         var stores = new LinkedHashMap<StoreId, Store>();
-        planned.stores().stream()
-                .filter(store -> !stopped.contains(store.id()))
-                .forEach(store -> stores.put(store.id(), store));
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
+        for (Store store : planned.stores()) {
+            if (!stopped.contains(store.id())) {
+                stores.put(store.id(), store);
+            } else if (live.get(store.id()) instanceof Store.Output) {
+                // Nothing could compute again what its subscribers were sent.
+                stores.put(store.id(), store.shapeFor(store.id()));
+            }
+        }
         for (SetAside group : all) {
             group.freeze().ifPresent(freeze -> {
                 group.stores().stream()
@@ -114,7 +119,8 @@ public record SetAsides(List<SetAside> all) {
 
     /** Whether somebody's migration changes one of its views, and so will build or drop them, with nothing to wait for. */
     public static boolean isAboutToBeReplaced(SetAside group, Journal journal) {
-        List<String> views = Downstream.views(group.stores(), journal.live().catalog());
+        List<String> views = Downstream.viewsAndChangelogs(
+                group.stores(), journal.live().catalog(), journal.live().dataflow());
         // Views that have failed are tried again and again, which is not worth a hold's work or a place in the queue.
         Set<Long> waiting = group.isCatchingUp() ? journal.awaitingPeople() : Set.of();
         return Stream.concat(
@@ -151,8 +157,8 @@ public record SetAsides(List<SetAside> all) {
     /** The others have only stores that are retained for a revert. */
     public List<SetAside> withViewsIn(GraphVersion version) {
         return all.stream()
-                .filter(group ->
-                        !Downstream.views(group.stores(), version.catalog()).isEmpty())
+                .filter(group -> !Downstream.viewsAndChangelogs(group.stores(), version.catalog(), version.dataflow())
+                        .isEmpty())
                 .toList();
     }
 

@@ -45,7 +45,8 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         Set<StoreId> below = Downstream.of(progress.tables(), journal.possibleDataflows());
         var all = new ArrayList<Twin>();
         for (Store store : completeStores(journal, built)) {
-            if (below.contains(store.id())) {
+            // An output needs none: it is not stamped until the load has ended.
+            if (below.contains(store.id()) && !(store instanceof Store.Output)) {
                 all.add(new Twin(store.id(), new StoreId(firstNumber + all.size()), accumulatorsOf(store)));
             }
         }

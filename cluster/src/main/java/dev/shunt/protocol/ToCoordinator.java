@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.security.Users;
+import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -28,6 +29,9 @@ public interface ToCoordinator {
 
     Endpoint<CommitPoint, SourceOffsets> SOURCE_OFFSETS =
             new Endpoint<>("source-offsets", CommitPoint.class, SourceOffsets.class);
+
+    /** Gives one that has been recorded, and most likely the last. */
+    Endpoint<Void, CheckpointId> CHECKPOINT = new Endpoint<>("checkpoint", Void.class, CheckpointId.class);
 
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<FindWrites, RecentWrites> RECENT_WRITES =

@@ -1,14 +1,18 @@
 package dev.shunt.protocol;
 
+import dev.shunt.database.ChangePosition;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Semantics;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
+import dev.shunt.engine.changelog.ShardChangelog;
+import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.Trail;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
@@ -72,6 +76,9 @@ public interface ToWorker {
     Endpoint<Exchange, Void> SHUFFLE = new Endpoint<>("shuffle", Exchange.class, Void.class);
 
     Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
+    Endpoint<ReadChangelog, ChangelogHead> CHANGELOG_HEAD =
+            new Endpoint<>("changelog-head", ReadChangelog.class, ChangelogHead.class);
+    Endpoint<ReadChangelog, Page> OPEN_CHANGELOG = new Endpoint<>("open-changelog", ReadChangelog.class, Page.class);
     Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
     Endpoint<ScanId, Void> CLOSE_SCAN = new Endpoint<>("close-scan", ScanId.class, Void.class);
 
@@ -145,7 +152,8 @@ public interface ToWorker {
             boolean endsTransaction,
             BuildOrder builds,
             WorkLimit limit,
-            Optional<Long> loadKeptFromTwins) {}
+            Optional<Long> loadKeptFromTwins,
+            Optional<Stamp> stamp) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(
@@ -233,6 +241,13 @@ public interface ToWorker {
             byte[] keyPrefix,
             Optional<ShardWork> work,
             long ticket) {}
+
+    /** Without {@code first} it asks for the view's rows. */
+    record ReadChangelog(
+            EpochId epoch, List<ShardId> shards, Store.Output output, Optional<ChangePosition> first, long ticket) {}
+
+    /** Empty before the output's first stamp. */
+    record ChangelogHead(Optional<ShardChangelog.Head> head) {}
 
     /** Each key is given as a deletion of it. */
     record FindKeys(EpochId epoch, int shardCount, ChangeBlock keys) {}

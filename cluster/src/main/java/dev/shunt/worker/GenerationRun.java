@@ -293,7 +293,11 @@ final class GenerationRun {
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
         CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
                 .map(shard -> CompletableFuture.runAsync(
-                        () -> snapshots.put(shard, states.get(shard).seal()), threads.compute()))
+                        () -> {
+                            order.stamp().ifPresent(stamp -> engine.stamp(shard, stamp));
+                            snapshots.put(shard, states.get(shard).seal());
+                        },
+                        threads.compute()))
                 .toArray(CompletableFuture[]::new));
         touchingStates = sealing;
         return sealing.whenCompleteAsync(

@@ -2,6 +2,9 @@ package dev.shunt.worker;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.changelog.ChangelogScan;
+import dev.shunt.engine.changelog.MergedChanges;
+import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
@@ -14,6 +17,7 @@ import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -48,6 +52,12 @@ final class ScanService {
         transport.serve(
                 ToWorker.OPEN_SCAN,
                 (_, request) -> CompletableFuture.supplyAsync(() -> page(request.epoch(), open(request)), threads));
+        transport.serve(
+                ToWorker.OPEN_CHANGELOG,
+                (_, request) ->
+                        CompletableFuture.supplyAsync(() -> page(request.epoch(), openChangelog(request)), threads));
+        transport.serve(
+                ToWorker.CHANGELOG_HEAD, (_, request) -> CompletableFuture.supplyAsync(() -> headOf(request), threads));
         transport.serve(
                 ToWorker.NEXT_PAGE,
                 (_, scan) -> CompletableFuture.supplyAsync(() -> page(scan.epoch(), resume(scan)), threads));
@@ -98,6 +108,26 @@ final class ScanService {
                         request.shards(),
                         shard -> ShardQuery.open(
                                 state.of(shard), shard, stores::get, request.flow(), keyPrefix, request.work())));
+    }
+
+    private ToWorker.ChangelogHead headOf(ToWorker.ReadChangelog request) {
+        EpochState state = epochs.get(request.epoch());
+        return new ToWorker.ChangelogHead(request.shards().stream()
+                .flatMap(shard -> new ShardChangelog(state.of(shard), request.output()).head().stream())
+                .reduce(ShardChangelog.Head::and));
+    }
+
+    private ShardScan openChangelog(ToWorker.ReadChangelog request) {
+        EpochState state = epochs.get(request.epoch());
+        return new ShardScan(
+                request.ticket(),
+                new MergedChanges(request.shards().stream()
+                        .map(shard -> new ChangelogScan(
+                                new ShardChangelog(state.of(shard), request.output()),
+                                shard,
+                                request.first(),
+                                WorkContext.ofQuery(ShardQuery::meter)))
+                        .toList()));
     }
 
     private ShardScan resume(ScanId scan) {

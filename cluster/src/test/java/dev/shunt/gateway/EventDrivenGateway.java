@@ -5,6 +5,8 @@ import static java.time.Duration.ofMillis;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Procedure;
 import dev.shunt.codec.Codec;
+import dev.shunt.database.ChangePosition;
+import dev.shunt.database.Changelog;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
@@ -13,6 +15,8 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.changelog.MergedChanges;
+import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.load.LoadUploader;
 import dev.shunt.load.Upload;
@@ -30,6 +34,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.VersionLayout;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
@@ -40,10 +45,12 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.worker.Worker;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -51,6 +58,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Speaks as {@link Gateway} does and shares its pins, but blocks no thread and never gives up, for the simulation. */
 public final class EventDrivenGateway implements Worker.Readers {
@@ -207,6 +215,47 @@ public final class EventDrivenGateway implements Worker.Readers {
                             epoch, led, flow.over(pinned.frontier::readFrom), stores, everyKey, Optional.empty(), 0))));
         }
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
+    }
+
+    /** Empty if there is no such changelog, or its newest stamp has not become final within a second. */
+    public CompletableFuture<Optional<Changelog.Bounds>> changelogBounds(Pinned pinned, String view) {
+        return askLeaders(ToWorker.CHANGELOG_HEAD, pinned, view, Optional.empty())
+                .thenCompose(replies -> awaitCheckpoint(
+                        pinned,
+                        replies.stream().flatMap(reply -> reply.head().stream()).reduce(ShardChangelog.Head::and),
+                        7));
+    }
+
+    private CompletableFuture<Optional<Changelog.Bounds>> awaitCheckpoint(
+            Pinned pinned, Optional<ShardChangelog.Head> head, int looks) {
+        long generation = pinned.frontier.publication().epoch().generation();
+        return head.isEmpty() || looks == 0
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : ask(ToCoordinator.CHECKPOINT, null)
+                        .thenCompose(recorded -> head.get().isFinal(generation, recorded)
+                                ? CompletableFuture.completedFuture(head.map(ShardChangelog.Head::bounds))
+                                : later(() -> awaitCheckpoint(pinned, head, looks - 1)));
+    }
+
+    /** Without {@code first}, the view's rows. They must be few enough for one page from each node. */
+    public CompletableFuture<List<Changelog.Delta>> changes(
+            Pinned pinned, String view, Optional<ChangePosition> first) {
+        return askLeaders(ToWorker.OPEN_CHANGELOG, pinned, view, first).thenApply(pages -> {
+            var merged = new MergedChanges(pages.stream()
+                    .map(page -> Cursors.of(new ArrayDeque<>(rowsOf(List.of(page)))::poll, List.of()))
+                    .toList());
+            return Stream.generate(merged::nextDelta)
+                    .takeWhile(Objects::nonNull)
+                    .toList();
+        });
+    }
+
+    private <R> CompletableFuture<List<R>> askLeaders(
+            Endpoint<ToWorker.ReadChangelog, R> endpoint, Pinned pinned, String view, Optional<ChangePosition> first) {
+        return Futures.all(ClusterChangelog.outputOf(view, pinned.stores.values()).stream()
+                .flatMap(output -> ClusterChangelog.requests(pinned.frontier, output, first, 0).entrySet().stream())
+                .map(request -> transport.call(request.getKey(), endpoint, request.getValue()))
+                .toList());
     }
 
     public <Q, R> CompletableFuture<R> administer(Procedure<Q, R> procedure, Q request) {

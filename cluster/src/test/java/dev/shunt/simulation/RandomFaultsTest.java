@@ -68,6 +68,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 30), RandomRun::withOutpacedMigrations);
     }
 
+    @Test
+    void aSubscribersCopyEqualsItsViewAtEveryPositionThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSubscribers);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

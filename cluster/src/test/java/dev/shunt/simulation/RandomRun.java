@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.within;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.ChangePosition;
 import dev.shunt.loop.Futures;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
@@ -32,6 +34,7 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
+    private Definition first = Definition.PLAIN;
     private Runnable atEnd = () -> {};
     private Duration extraTime = Duration.ZERO;
     private boolean ending;
@@ -159,6 +162,50 @@ final class RandomRun {
         return world;
     }
 
+    /** Every view has a changelog and a subscriber. The seed picks among rebuilds, holds, large loads, heavy writes and a team. */
+    static World withSubscribers(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        boolean loads = seed % 5 < 2;
+        var run =
+                new RandomRun(world, loads ? withTinyLoads(world, drawn) : drawn, seed % 2 == 0, seed % 3 == 0, loads);
+        run.first = Definition.WITH_CHANGELOGS;
+        run.team = seed % 11 < 3;
+        run.keepFollowing();
+        if (seed % 7 < 3) {
+            run.runWithHeavyWrites();
+        } else {
+            run.run();
+        }
+        Duration deadline = world.now().plus(Calm.PATIENCE);
+        for (List<String> behind = run.follow(1); !behind.isEmpty(); behind = run.follow(1)) {
+            world.check(world.now().compareTo(deadline) < 0, "the subscribers of %s never caught up", behind);
+            world.runFor(ofSeconds(1));
+        }
+        return world;
+    }
+
+    private void keepFollowing() {
+        world.after(world.upTo(ofSeconds(1)), () -> {
+            follow(0.5);
+            keepFollowing();
+        });
+    }
+
+    /** Each view's subscriber reads on with this chance. Gives those of them that were behind the log. */
+    private List<String> follow(double chance) {
+        GraphVersion live = cluster.state().journal().live();
+        var goal = new ChangePosition(
+                live.number(), cluster.log.witness().committed().position());
+        return live.views().keySet().stream()
+                .filter(view -> world.chance(chance)
+                        && !cluster.traffic.follow(
+                                view,
+                                cluster.member(world.pick(cluster.nodes())).client(),
+                                goal))
+                .toList();
+    }
+
     private void runWithHeavyWrites() {
         var heavy = new HeavyWrites(cluster);
         atEnd = heavy::end;
@@ -175,7 +222,7 @@ final class RandomRun {
     }
 
     private void run() {
-        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows);
+        CompletableFuture<?> loaded = cluster.operator.setUp(first, cluster.rows);
         int operators = team ? 4 : world.chance(0.2) ? 2 : 1;
         CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
                 Stream.generate(this::keepMigrating).limit(operators).toList()));
@@ -217,7 +264,7 @@ final class RandomRun {
     /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */
     private Definition nextDefinition() {
         if (world.chance(0.25)) {
-            return cluster.audits.migrations().prior();
+            return new Definition(cluster.audits.migrations().prior().features(), first.changelogs());
         }
         Definition next = cluster.audits.migrations().live();
         do {

@@ -54,6 +54,9 @@ public interface Database {
     /** For one transaction. The caller closes it. */
     RowLocks rowLocks();
 
+    /** Pins the changelog of a live view. Throws if there is no such view, or it has none. */
+    Changelog changelog(String view);
+
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);
 

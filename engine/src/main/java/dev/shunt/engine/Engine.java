@@ -8,6 +8,8 @@ import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
 import dev.shunt.engine.build.ScanGrant;
+import dev.shunt.engine.changelog.ShardChangelog;
+import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.exchange.Router;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.NodeLimit;
@@ -165,6 +167,17 @@ public final class Engine {
             shards.put(id, new Shard(id, states.get(id), router));
         }
         return shards.get(id);
+    }
+
+    /** Call it after an epoch, and before the shard's state is sealed. */
+    public void stamp(ShardId shard, Stamp stamp) {
+        ShardState state = states.get(shard);
+        try (WorkContext work = pool.child("a changelog", Long.MAX_VALUE)) {
+            stamp.outputs()
+                    .forEach(id -> new ShardChangelog(
+                                    state, (Store.Output) program.node(id).store())
+                            .stamp(stamp, state, work));
+        }
     }
 
     /** The stores that a migration writes on a led shard. Call it between epochs, after the first. */

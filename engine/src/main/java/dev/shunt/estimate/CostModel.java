@@ -297,7 +297,11 @@ public final class CostModel {
                     (long) sum(stores, store -> store.rowsWrittenIn(timing.seconds)),
                     workSeconds / timing.share,
                     speed.doubt() * workSeconds / timing.leastShare,
-                    (long) (speed.diskDoubt() * sum(stores, store -> footprint.diskBytes(store, timing.seconds))),
+                    (long) (speed.diskDoubt()
+                            * sum(
+                                    stores,
+                                    store -> footprint.diskBytes(store, timing.seconds)
+                                            + footprint.changelogBytes(store))),
                     (long) sum(stores, store -> footprint.memoryBound(store, timing.seconds)),
                     secondsFor(sum(stores, store -> store.upkeepSteps))));
         });

@@ -209,7 +209,8 @@ final class ExpectedContents {
                 switch (store) {
                     case Store.Groups groups -> grouped(groups, inputs);
                     case Store.Ranking ranking -> ranked(ranking, rows, mostKeysAmong(ranking, inputs));
-                    case Store.Index _, Store.Check _ -> new KeyCounts(rows, store.keyColumns()).withoutCopies();
+                    case Store.Index _, Store.Check _, Store.Output _ ->
+                        new KeyCounts(rows, store.keyColumns()).withoutCopies();
                 });
     }
 

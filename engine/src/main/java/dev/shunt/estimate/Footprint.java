@@ -62,6 +62,10 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
         return (work.storedBytes + bytesOnTheWay(work, seconds) + changedBytes(work, seconds)) * replicatedShare(work);
     }
 
+    double changelogBytes(WorkCount.StoreWork work) {
+        return work.changelogBytes * evenShare();
+    }
+
     /** The most that is expected at any one time. */
     double peakBytes(double seconds) {
         var onTheWay = new HashMap<Integer, Double>();
@@ -93,7 +97,10 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
 
     long diskBound(double seconds, double doubt) {
         double earlier = count.total(work -> changedBytes(work, SECONDS_SINCE_A_CHECKPOINT));
-        return FIXED_BYTES + (long) (doubt * (diskBytes(seconds) + (earlier + retainedBytes) * evenShare()));
+        return FIXED_BYTES
+                + (long) (doubt
+                        * (diskBytes(seconds)
+                                + (earlier + retainedBytes + count.total(work -> work.changelogBytes)) * evenShare()));
     }
 
     private double evenShare() {

@@ -181,7 +181,7 @@ final class KeyOrigins {
                 ofGroupedRows(groups, question.countingGroupsOf(groups)).map(KeyHistogram::ofGroups);
             case Store.Ranking ranking
             when ranking.limit().isEmpty() -> ofInputs(inputs, question.exactly(), this::ofFlow);
-            case Store.Groups _, Store.Ranking _, Store.Check _, Store.Table _ -> Optional.empty();
+            case Store.Groups _, Store.Ranking _, Store.Check _, Store.Output _, Store.Table _ -> Optional.empty();
         };
     }
 
@@ -202,7 +202,7 @@ final class KeyOrigins {
                 question.within(column -> column < groups.keyWidth())
                         .flatMap(own -> ofInputs(inputs, own.exactly(), this::ofChanges))
                         .flatMap(KeyHistogram::distinct);
-            case Store.Ranking _, Store.Check _, Store.Table _ -> Optional.empty();
+            case Store.Ranking _, Store.Check _, Store.Output _, Store.Table _ -> Optional.empty();
         };
     }
 

@@ -114,6 +114,9 @@ final class WorkCount {
         double leastUpkeepSteps;
         double changesPerSecond;
 
+        /** What a new changelog grows to, at the present rate of writes. */
+        double changelogBytes;
+
         /** The rows that the migration changes, which the stores below then take. */
         private ChangedRows migrated = ChangedRows.NONE;
         /** The rows that writers change each second. */
@@ -239,6 +242,10 @@ final class WorkCount {
             work.leastTraffic = work.traffic;
         });
         work.changesPerSecond = work.traffic.rows();
+        if (store instanceof Store.Output output && output.predecessor().isEmpty()) {
+            // Most changes retract one row and insert another.
+            work.changelogBytes = 2 * work.changesPerSecond * work.rowBytes * output.keptMillis() / 1000;
+        }
         if (store.forkOf().isPresent()
                 && inputs.stream().anyMatch(input -> input.fill().isEmpty())) {
             stepsLostToPatches += work.steps - work.stepsWithoutPatch;

@@ -8,6 +8,7 @@ import dev.shunt.operator.index.IndexOperator;
 import dev.shunt.operator.join.JoinOperator;
 import dev.shunt.operator.join.LookupOperator;
 import dev.shunt.operator.join.ReferrersOperator;
+import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.operator.ranking.RankingOperator;
 import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ public final class Operators {
             case Store.Index index ->
                 index.mostListed().isPresent() ? new ReferrersOperator(index) : new IndexOperator(index);
             case Store.Check check -> new IndexOperator(check);
+            case Store.Output output -> new OutputOperator(output);
             case Store.Groups groups -> new GroupOperator(groups);
             case Store.Ranking ranking -> new RankingOperator(ranking);
         };

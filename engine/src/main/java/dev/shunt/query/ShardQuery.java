@@ -33,13 +33,7 @@ public final class ShardQuery {
         MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
-        LongConsumer meter = bytes -> {
-            if (bytes > 0) {
-                memory.take(bytes, "a scan");
-            } else {
-                memory.giveBack(-bytes);
-            }
-        };
+        LongConsumer meter = ShardQuery::meter;
         var reader = new FlowReader(state, shard, stores, flow, meter);
         RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
@@ -61,5 +55,14 @@ public final class ShardQuery {
                 .orElseGet(() -> reader.within(keyPrefix));
         return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), memory))
                 .orElse(rows);
+    }
+
+    /** Counts the bytes that a scan takes, or gives back if they are negative. */
+    public static void meter(long bytes) {
+        if (bytes > 0) {
+            MemoryAllowance.OF_PROCESS.take(bytes, "a scan");
+        } else {
+            MemoryAllowance.OF_PROCESS.giveBack(-bytes);
+        }
     }
 }

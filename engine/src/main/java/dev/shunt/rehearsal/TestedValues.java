@@ -219,7 +219,7 @@ final class TestedValues {
             case Store.Ranking ranking ->
                 ranking.inputs().stream()
                         .allMatch(input -> position >= input.flow().columns().size());
-            case Store.Index _, Store.Check _ -> false;
+            case Store.Index _, Store.Check _, Store.Output _ -> false;
         };
     }
 

@@ -57,6 +57,7 @@ final class LocalGraph implements AutoCloseable {
 
     private final Oracle oracle;
     private final EngineRig rig;
+    private final Optional<ChangelogCopies> copies;
     private final Planner planner = new Planner();
     private final List<RowChange> sinceCheckpoint = new ArrayList<>();
     private List<MemoryState> checkpoint;
@@ -67,11 +68,17 @@ final class LocalGraph implements AutoCloseable {
     private long retainMillis;
 
     LocalGraph(Dice dice, Oracle oracle, Schema first) throws SQLException {
+        this(dice, oracle, first, false);
+    }
+
+    /** With {@code changelogs} every view has one, which each {@link #check} follows. */
+    LocalGraph(Dice dice, Oracle oracle, Schema first, boolean changelogs) throws SQLException {
         this.oracle = oracle;
         int nodes = dice.between(1, 3);
         int shards = nodes + dice.between(0, 2);
         int seed = dice.between(0, 1 << 30);
         this.rig = EngineRig.inMemory(nodes, shards, seed).sized(RandomSizes.of(seed));
+        copies = Optional.of(new ChangelogCopies(rig)).filter(_ -> changelogs);
         Plan plan = begin(first, false);
         rig.fill(running, 100);
         checkpoint();
@@ -244,6 +251,10 @@ final class LocalGraph implements AutoCloseable {
         try (Snapshot snapshot = rig.snapshot(live.catalog())) {
             oracle.check(moment, dice, sql -> LocalQueries.ask(snapshot, sql));
         }
+        copies.ifPresent(all -> {
+            all.check(live, moment);
+            checkpoint();
+        });
     }
 
     Answer ask(String sql) {
@@ -280,7 +291,12 @@ final class LocalGraph implements AutoCloseable {
         List<String> statements = desired.statements();
         var sources = new ArrayList<SourceFile>();
         for (int i = 0; i < names.size(); i++) {
-            sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
+            String sql = copies.isEmpty()
+                    ? statements.get(i)
+                    : statements
+                            .get(i)
+                            .replaceFirst("(?s)^(CREATE[ A-Z]* VIEW .*?)\\bAS\\b", "$1 WITH (changelog = '1 hour') AS");
+            sources.add(new SourceFile(names.get(i) + ".sql", sql));
         }
         return with.plan(from, sources, options, freeNumber);
     }

@@ -25,15 +25,20 @@ class RandomEditsTest {
     @Test
     void everyReadEqualsTheOldDefinitionOrTheNew() throws Exception {
         try {
-            Seeds.run(20, this::runChain);
+            Seeds.run(20, (dice, oracle) -> runChain(dice, oracle, false));
         } finally {
             System.out.println(statistics);
         }
     }
 
-    private void runChain(Dice dice, Oracle oracle) throws SQLException {
+    @Test
+    void theSumOfAChangelogEqualsItsView() throws Exception {
+        Seeds.run(6, (dice, oracle) -> runChain(dice, oracle, true));
+    }
+
+    private void runChain(Dice dice, Oracle oracle, boolean changelogs) throws SQLException {
         Scenario scenario = Scenario.draw(dice, oracle, 5);
-        try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
+        try (var graph = new LocalGraph(dice, oracle, scenario.schema(), changelogs)) {
             graph.epoch(scenario.load(), 0);
             graph.check("before any edit", dice);
             Optional<Change> back = Optional.empty();

@@ -53,6 +53,7 @@ final class Oracle {
             contents.put(
                     store.id(),
                     switch (store) {
+                        case Store.Output _ -> throw new IllegalArgumentException("No output is drawn");
                         case Store.Table table ->
                             tables.apply(table.id()).stream()
                                     .map(row -> pad(table, row))

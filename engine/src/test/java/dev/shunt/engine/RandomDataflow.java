@@ -272,6 +272,7 @@ final class RandomDataflow {
 
     private static Store copy(Store.Derived store, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
         return switch (store) {
+            case Store.Output _ -> throw new IllegalArgumentException("No output is drawn");
             case Store.Groups old ->
                 new Store.Groups(id, old.keyWidth(), old.partitionWidth(), old.accumulators(), inputs, forkOf);
             case Store.Index old -> new Store.Index(id, old.keyWidth(), old.partitionWidth(), inputs, forkOf);

@@ -16,6 +16,7 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.operator.table.ShardWrites;
@@ -242,6 +243,13 @@ public final class EngineRig implements AutoCloseable {
     /** Lets the running backfills go as far as they can without an epoch. */
     public void finishComputing() {
         scheduler.runBackground(true);
+    }
+
+    public void stamp(Stamp stamp) {
+        for (int shard = 0; shard < states.size(); shard++) {
+            engines.get(shard % nodes).stamp(new ShardId(shard), stamp);
+            seal(states.get(shard));
+        }
     }
 
     /** What all nodes agree on. */

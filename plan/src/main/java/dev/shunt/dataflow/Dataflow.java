@@ -28,6 +28,20 @@ public record Dataflow(List<Store> stores) {
                 .collect(Collectors.toSet());
     }
 
+    public List<Store.Output> outputs() {
+        return stores.stream()
+                .filter(Store.Output.class::isInstance)
+                .map(Store.Output.class::cast)
+                .toList();
+    }
+
+    /** With more stores at its end. */
+    public Dataflow with(List<? extends Store> more) {
+        return more.isEmpty()
+                ? this
+                : new Dataflow(Stream.concat(stores.stream(), more.stream()).toList());
+    }
+
     public Map<StoreId, Store> storesById() {
         return stores.stream().collect(Collectors.toMap(Store::id, store -> store));
     }

@@ -1,5 +1,6 @@
 package dev.shunt.dataflow;
 
+import dev.shunt.algebra.Field;
 import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
@@ -70,6 +71,7 @@ public sealed interface Store {
                         List.of(),
                         Optional.empty());
             case Check _ -> new Check(id, List.of(), Optional.empty());
+            case Output output -> output.with(id, List.of());
         };
     }
 
@@ -206,6 +208,40 @@ public sealed interface Store {
         @Override
         public int partitionWidth() {
             return 1;
+        }
+    }
+
+    /**
+     * A view's rows, and the changelog that led to them. It is never forked, and only its successor reads it.
+     *
+     * @param predecessor the output that it replaces. Until the swap it holds only the difference from that one. A shard that has
+     *     both, and is given a dataflow without that one, moves its rows and its changelog here
+     */
+    record Output(
+            StoreId id,
+            String view,
+            List<Field> fields,
+            long keptMillis,
+            Optional<StoreId> predecessor,
+            List<StoreInput> inputs)
+            implements Derived {
+        @Override
+        public List<Integer> keyColumns() {
+            return leading(fields.size());
+        }
+
+        @Override
+        public int partitionWidth() {
+            return fields.size();
+        }
+
+        @Override
+        public Optional<StoreId> forkOf() {
+            return Optional.empty();
+        }
+
+        public Output with(StoreId otherId, List<StoreInput> otherInputs) {
+            return new Output(otherId, view, fields, keptMillis, predecessor, otherInputs);
         }
     }
 

@@ -48,6 +48,17 @@ public final class Downstream {
                 .toList();
     }
 
+    /** The same, with the views whose outputs are among the stores. */
+    public static List<String> viewsAndChangelogs(Collection<StoreId> stores, Catalog catalog, Dataflow dataflow) {
+        Stream<String> logged = dataflow.outputs().stream()
+                .filter(output -> stores.contains(output.id()))
+                .map(Store.Output::view);
+        return Stream.concat(views(stores, catalog).stream(), logged)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** The derived stores of a version that only the named views need, or that it only retains for a revert. */
     public static List<StoreId> neededOnlyBy(Collection<String> views, GraphVersion version) {
         Set<StoreId> needed = new Upkeep(version.dataflow())
@@ -57,6 +68,7 @@ public final class Downstream {
                         .toList());
         return version.dataflow().stores().stream()
                 .filter(store -> store instanceof Store.Derived && !needed.contains(store.id()))
+                .filter(store -> !(store instanceof Store.Output output) || views.contains(output.view()))
                 .map(Store::id)
                 .toList();
     }

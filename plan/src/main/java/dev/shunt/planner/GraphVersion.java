@@ -4,15 +4,20 @@ import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.Pruning;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One version of the graph: its text, its names and its state. Any process can plan from it.
@@ -64,10 +69,40 @@ public record GraphVersion(
      * than the first is left, it still counts as retained.
      */
     public GraphVersion pruned(List<GraphVersion> earlier, Set<StoreId> pinned) {
-        var pruning = new Pruning(catalog, dataflow, labels);
-        earlier.forEach(version -> pruning.keepStateOf(version.catalog, version.dataflow));
+        GraphVersion bare = withoutOutputs();
+        var pruning = new Pruning(catalog, bare.dataflow, bare.labels);
+        earlier.forEach(version -> pruning.keepStateOf(version.catalog, version.withoutOutputs().dataflow));
         pruning.keep(pinned);
         long retain = pruning.keepsMoreThanIsUsed() ? Math.max(1, retainMillis) : 0;
-        return new GraphVersion(number, sources, catalog, pruning.dataflow(), pruning.labels(), views, retain);
+        return new GraphVersion(number, sources, catalog, pruning.dataflow(), pruning.labels(), views, retain)
+                .withOutputs(dataflow.outputs());
+    }
+
+    /** Outputs read only what the catalog does, so all else is planned without them. */
+    GraphVersion withoutOutputs() {
+        Set<StoreId> outputs = dataflow.outputs().stream().map(Store::id).collect(Collectors.toSet());
+        return outputs.isEmpty()
+                ? this
+                : with(
+                        new Dataflow(dataflow.stores().stream()
+                                .filter(store -> !outputs.contains(store.id()))
+                                .toList()),
+                        labels.stream().filter(label -> !outputs.contains(label.store())));
+    }
+
+    GraphVersion withOutputs(List<Store.Output> outputs) {
+        Stream<Label> more = outputs.stream()
+                .map(output -> new Label(
+                        output.id(),
+                        Identity.of("output"),
+                        output.view(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        List.of()));
+        return outputs.isEmpty() ? this : with(dataflow.with(outputs), Stream.concat(labels.stream(), more));
+    }
+
+    private GraphVersion with(Dataflow other, Stream<Label> itsLabels) {
+        return new GraphVersion(number, sources, catalog, other, itsLabels.toList(), views, retainMillis);
     }
 }

@@ -8,6 +8,7 @@ import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.PlanningLimit;
@@ -67,7 +68,21 @@ public final class Planner {
      * @throws Refusal if the change would lose data or cannot be made safely
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
-        return plan(live, live.sources(), desired, options, firstFreeNumber);
+        return withOutputs(
+                live, plan(live.withoutOutputs(), live.sources(), desired, options, firstFreeNumber), Set.of());
+    }
+
+    /** Completes a plan that was made without outputs. The {@code stale} ones have missed writes, and are to catch up. */
+    Plan withOutputs(GraphVersion live, Plan plan, Set<StoreId> stale) {
+        return plan.tables().isEmpty() && stale.isEmpty()
+                ? new Plan(List.of(), live.dataflow(), live, plan.nextFreeNumber(), Map.of())
+                : new OutputPlanning(live, stale)
+                        .addTo(
+                                plan,
+                                read(
+                                        plan.tables().isEmpty()
+                                                ? live.sources()
+                                                : plan.next().sources()));
     }
 
     /**
@@ -83,7 +98,8 @@ public final class Planner {
                 number - 1, sources, new Catalog(tables, Map.of()), new Dataflow(stores), List.of(), Map.of(), 0);
         var options = new PlanOptions(false, false, false, Optional.empty());
         Graph bound = PlanningLimit.bind(meter -> reader.read(sources, meter));
-        return withoutStoredClock(
+        Plan plan = withoutStoredClock(
+                bound,
                 new ClockedGraph(bound, sources, bare.catalog(), Instant.now()),
                 graph -> new Planning(
                                 bare,
@@ -96,9 +112,10 @@ public final class Planner {
                                 Set.of(),
                                 firstFreeNumber)
                         .plan(sources));
+        return withOutputs(bare, plan, Set.of());
     }
 
-    /** For a version that is only a part of what {@code written} defines, and so has no sources of its own. */
+    /** Plans no outputs. It is also for a version that is only a part of what {@code written} defines, and so has no sources of its own. */
     Plan plan(
             GraphVersion live,
             List<SourceFile> written,
@@ -111,6 +128,7 @@ public final class Planner {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
+                    bound,
                     graph,
                     planned -> new Planning(
                                     live,
@@ -168,21 +186,23 @@ public final class Planner {
         }
     }
 
-    private static Plan withoutStoredClock(ClockedGraph graph, Function<Graph, Plan> planning) {
+    private static Plan withoutStoredClock(Graph written, ClockedGraph graph, Function<Graph, Plan> planning) {
         while (true) {
             Plan plan = planning.apply(graph.graph());
-            SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
+            Dataflow next = OutputPlanning.preview(plan, written);
+            SortedSet<String> readers = graph.storedReaders(next);
             if (readers.isEmpty()) {
                 if (graph.restoreOrders()) {
                     continue;
                 }
                 return plan;
             }
-            Dataflow next = plan.next().dataflow();
+
             var stores = Downstream.of(ClockedGraph.storesOfTime(next), List.of(next));
-            if (!graph.adapt(readers, Downstream.views(stores, plan.next().catalog()))) {
+            if (!graph.adapt(
+                    readers, Downstream.viewsAndChangelogs(stores, plan.next().catalog(), next))) {
                 throw new Refusal("""
-The use of now() in %s would rewrite stored rows every second, as what follows from it is grouped, ranked or joined, \
+The use of now() in %s would rewrite stored rows every second, as what follows from it is grouped, ranked, joined or kept in a changelog, \
 there or in a view below. Use current_date, or compare a column with it directly, as in ts > now() - INTERVAL '1 hour'.""".formatted(String.join(", ", readers)));
             }
         }

@@ -31,29 +31,35 @@ public final class SetAsidePlanning {
     private static final String DISTRUSTED = "shunt rebuild trusts none of its stored rows";
 
     private final Planner planner;
+    private final GraphVersion whole;
+
+    /** The same without its outputs. */
     private final GraphVersion live;
+
     private final List<List<StoreId>> groups;
 
     /** Each of the {@code groups} holds stores that were set aside together, with all that depend on them. */
     public SetAsidePlanning(Planner planner, GraphVersion live, List<List<StoreId>> groups) {
         this.planner = planner;
-        this.live = live;
+        this.whole = live;
+        this.live = live.withoutOutputs();
         this.groups = groups;
     }
 
     /** {@code rebuilt} names the stores to build again if the graph itself has not changed. */
     public Plan plan(List<SourceFile> desired, PlanOptions options, int firstFreeNumber, List<StoreId> rebuilt) {
         if (groups.isEmpty() && options.rebuilt().isEmpty()) {
-            return planner.plan(live, desired, options, firstFreeNumber);
+            return planner.plan(whole, desired, options, firstFreeNumber);
         }
         // The way back from a rebuild could lead to a version that lacks the views which were set aside.
         PlanOptions fresh = options.keepingViewsFresh();
-        Plan plan = planner.plan(live, desired, fresh, firstFreeNumber);
+        Plan plan = withOutputs(planner.plan(live, live.sources(), desired, fresh, firstFreeNumber), Set.of());
         var discarded =
                 new HashSet<>(plan.tables().isEmpty() && options.rebuilt().isEmpty() ? rebuilt : usedBy(plan));
         options.rebuilt().ifPresent(views -> discarded.addAll(DistrustedStores.of(views, live)));
         while (!discarded.isEmpty()) {
-            plan = planWithout(Downstream.of(discarded, List.of(live.dataflow())), desired, fresh, firstFreeNumber);
+            Set<StoreId> lost = Downstream.of(discarded, List.of(whole.dataflow()));
+            plan = withOutputs(planWithout(lost, desired, fresh, firstFreeNumber), lost);
             if (!discarded.addAll(usedBy(plan))) {
                 break;
             }
@@ -61,10 +67,22 @@ public final class SetAsidePlanning {
         return plan;
     }
 
+    /** It mends those that are lost, and those set aside whose views the plan changes anyway. */
+    private Plan withOutputs(Plan plan, Set<StoreId> lost) {
+        List<String> changed = plan.tables().stream().map(TableChange::name).toList();
+        Set<StoreId> stale = whole.dataflow().outputs().stream()
+                .filter(output -> lost.contains(output.id())
+                        || (changed.contains(output.view())
+                                && groups.stream().anyMatch(group -> group.contains(output.id()))))
+                .map(Store::id)
+                .collect(Collectors.toSet());
+        return planner.withOutputs(whole, plan, stale);
+    }
+
     /** The stores of every group that the plan reads, alters, or gives a changed view to read. */
     private List<StoreId> usedBy(Plan plan) {
         Set<StoreId> setAside = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
-        Map<StoreId, Store> before = live.dataflow().storesById();
+        Map<StoreId, Store> before = whole.dataflow().storesById();
         Map<StoreId, Store> during = plan.transition().storesById();
         List<String> changed = plan.tables().stream().map(TableChange::name).toList();
         List<Dataflow> dataflows = List.of(plan.transition(), plan.next().dataflow());

@@ -42,7 +42,7 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                                 readable.index())));
         Set<StoreId> known = live.dataflow().storesById().keySet();
         Stream<Store> added = next.dataflow().stores().stream()
-                .filter(store -> !known.contains(store.id()))
+                .filter(store -> !known.contains(store.id()) && !(store instanceof Store.Output))
                 .map(move::store);
         Stream<Store> kept = live.dataflow().stores().stream().map(move::widened);
         return new SideBySide(
@@ -50,7 +50,8 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                 new Dataflow(Stream.concat(kept, added).toList()));
     }
 
-    private record Move(Map<StoreId, Store> from, Map<StoreId, Store> to) {
+    /** From the positions that accumulators have in some stores to those that they have in others. */
+    record Move(Map<StoreId, Store> from, Map<StoreId, Store> to) {
         /** A live store, with the columns and accumulators that the transition adds at its end. */
         Store widened(Store store) {
             return store instanceof Store.Derived derived

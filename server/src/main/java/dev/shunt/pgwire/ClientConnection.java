@@ -55,6 +55,11 @@ final class ClientConnection implements Client {
     }
 
     @Override
+    public void flush() {
+        backend.flush();
+    }
+
+    @Override
     public InputStream requestCopyData(int columnCount) {
         replies.copyResponse('G', columnCount, false);
         backend.flush();

@@ -5,6 +5,7 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
+import dev.shunt.session.StreamedRows;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -135,7 +136,7 @@ final class Portal implements AutoCloseable {
             long count = replies.dataRows(
                     rows, formats, session.settings().timeZone(), rowLimit > 0 ? rowLimit : Long.MAX_VALUE);
             spent = false;
-            if (rowLimit > 0 && count == rowLimit) {
+            if (rowLimit > 0 && (count == rowLimit || StreamedRows.isPaused(rows.rows()))) {
                 return false;
             }
             closeRows();

@@ -10,13 +10,17 @@ import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.Result;
 import dev.shunt.session.ResultChangedException;
 import dev.shunt.session.Session;
+import dev.shunt.session.StreamedRows;
 import dev.shunt.sql.LocatedException;
+import dev.shunt.subscription.SharedRows;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Zone;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The messages that carry results and errors. */
 final class Replies {
@@ -73,7 +77,7 @@ final class Replies {
                     yield completion(rows.tag().apply(dataRows(rows, formats, zone, Long.MAX_VALUE)));
                 }
             }
-            case Result.CopyOut copy -> completion("COPY " + copyOut(copy));
+            case Result.CopyOut copy -> completion("COPY " + copyOut(copy, zone));
         };
     }
 
@@ -92,13 +96,28 @@ final class Replies {
         formats.requireFor(result.fields().size());
         List<WireType> types =
                 result.fields().stream().map(field -> WireType.of(field.type())).toList();
+
+        return send(result.rows(), limit, List.of(formats, zone), (row, to) -> dataRow(row, types, formats, zone, to));
+    }
+
+    /** @param form all that the writer's bytes depend on, besides the rows and their columns */
+    private long send(RowCursor rows, long limit, Object form, BiConsumer<Object[], Backend> writer) {
         long count = 0;
-        for (; count < limit; count++) {
-            Object[] row = result.rows().next();
+        while (count < limit && !(count > 0 && limit < Long.MAX_VALUE && StreamedRows.isPaused(rows))) {
+            Optional<SharedRows> shared = StreamedRows.nextShared(rows, limit - count);
+            if (shared.isPresent()) {
+                backend.send(shared.get()
+                        .encodedAs(form, all -> Backend.encode(to -> all.forEach(row -> writer.accept(row, to)))));
+                count += shared.get().rows().size();
+                continue;
+            }
+            Object[] row = rows.next();
             if (row == null) {
                 break;
             }
-            dataRow(row, types, formats, zone);
+            MemoryAllowance.reserveToSend(row);
+            writer.accept(row, backend);
+            count++;
         }
         return count;
     }
@@ -153,8 +172,7 @@ final class Replies {
         return backend.letter('C').string(state.code()).letter('M').string(String.valueOf(message));
     }
 
-    private void dataRow(Object[] row, List<WireType> types, Formats formats, Zone zone) {
-        MemoryAllowance.reserveToSend(row);
+    private static void dataRow(Object[] row, List<WireType> types, Formats formats, Zone zone, Backend backend) {
         backend.begin('D').int16(types.size());
         for (int i = 0; i < types.size(); i++) {
             if (row[i] == null) {
@@ -169,22 +187,22 @@ final class Replies {
         backend.end();
     }
 
-    private long copyOut(Result.CopyOut copy) {
-        long count = 0;
+    private long copyOut(Result.CopyOut copy, Zone zone) {
+        long count;
         try (RowCursor rows = copy.rows()) {
             copyResponse('H', copy.formatter().columnCount(), false);
-            copy.formatter().header().ifPresent(this::copyLine);
-            for (Object[] row = rows.next(); row != null; row = rows.next()) {
-                MemoryAllowance.reserveToSend(row);
-                copyLine(copy.formatter().line(row));
-                count++;
-            }
+            copy.formatter().header().ifPresent(line -> copyLine(line, backend));
+            count = send(
+                    rows,
+                    Long.MAX_VALUE,
+                    List.of(copy.formatter().format(), zone),
+                    (row, to) -> copyLine(copy.formatter().line(row), to));
         }
         backend.begin('c').end();
         return count;
     }
 
-    private void copyLine(byte[] line) {
+    private static void copyLine(byte[] line, Backend backend) {
         backend.begin('d').bytes(line).end();
     }
 }

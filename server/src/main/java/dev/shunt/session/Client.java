@@ -11,6 +11,9 @@ import java.util.Optional;
 public interface Client {
     void warn(SqlState state, String message);
 
+    /** Sends what has been given so far. */
+    default void flush() {}
+
     /** Asks for the data of a COPY. */
     InputStream requestCopyData(int columnCount);
 

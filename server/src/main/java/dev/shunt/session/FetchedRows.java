@@ -12,7 +12,9 @@ final class FetchedRows implements RowCursor {
 
     /** Closing these rows leaves the cursor open. */
     FetchedRows(RowCursor cursor, long count) {
-        rest = Cursors.slice(Cursors.of(cursor::next, List.of()), 0, count);
+        rest = cursor instanceof StreamedRows stream
+                ? stream.fetch(count)
+                : Cursors.slice(Cursors.of(cursor::next, List.of()), 0, count);
     }
 
     /** Moves the cursor past them, and holds those that may still be asked for. */
@@ -22,6 +24,10 @@ final class FetchedRows implements RowCursor {
         } else {
             rest = Cursors.held(rest, MemoryAllowance.OF_PROCESS);
         }
+    }
+
+    RowCursor rest() {
+        return rest;
     }
 
     /** Gives their number. */

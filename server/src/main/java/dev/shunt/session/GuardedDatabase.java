@@ -8,6 +8,7 @@ import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
+import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -104,6 +105,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     public Snapshot flush(CommitPoint atLeast) {
         login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.flush(atLeast);
+    }
+
+    @Override
+    public Changelog changelog(String view) {
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        return database.changelog(view);
     }
 
     @Override

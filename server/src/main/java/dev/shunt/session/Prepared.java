@@ -103,6 +103,9 @@ public final class Prepared {
 
     /** Complete once the session has {@linkplain Session#check checked} the statement. */
     public List<Type> parameterTypes() {
+        if (command instanceof Command.Subscribe subscribe && subscribe.afterParameter()) {
+            return List.of(Type.TEXT);
+        }
         return command instanceof Command.Administer call && call.request().isEmpty()
                 ? List.of(Type.TEXT)
                 : parameterTypes;
@@ -212,6 +215,10 @@ public final class Prepared {
             case BoundStatement.Update update -> update.returning().map(BoundStatement.Returning::fields);
             case BoundStatement.Delete delete -> delete.returning().map(BoundStatement.Returning::fields);
         };
+        return promise(fields);
+    }
+
+    Optional<List<Field>> promise(Optional<List<Field>> fields) {
         if (promisedFields != null && !fields.equals(Optional.of(promisedFields))) {
             throw new ResultChangedException();
         }

@@ -40,6 +40,7 @@ public final class Session implements AutoCloseable {
     private final UserStatements users;
     private final Client client;
     private final TransactionBlock block;
+    private final SubscribeStatements subscriptions;
     private final DataStatements data;
     private final Settings settings;
     private final Cancellation cancellation;
@@ -49,6 +50,7 @@ public final class Session implements AutoCloseable {
             GuardedDatabase database,
             Client client,
             TransactionBlock block,
+            SubscribeStatements subscriptions,
             DataStatements data,
             Settings settings,
             Cancellation cancellation,
@@ -58,6 +60,7 @@ public final class Session implements AutoCloseable {
         this.users = new UserStatements(database, database.login());
         this.client = client;
         this.block = block;
+        this.subscriptions = subscriptions;
         this.data = data;
         this.settings = settings;
         this.cancellation = cancellation;
@@ -129,6 +132,7 @@ public final class Session implements AutoCloseable {
             case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
             case Command.Show show -> Optional.of(fieldsOf(show));
             case Command.Explain _ -> Optional.of(PLAN_FIELDS);
+            case Command.Subscribe subscribe -> subscriptions.describe(statement, subscribe);
             case Command.Fetch fetch when !fetch.discards() -> cursors().fieldsOf(fetch.cursor());
             case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
             case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
@@ -151,6 +155,7 @@ public final class Session implements AutoCloseable {
                 endsBatch && block.hasNothingPending()
                         ? data.modifyAndCommit(statement, parameters)
                         : data.modify(statement, parameters);
+            case Command.Subscribe subscribe -> subscriptions.execute(statement, subscribe, parameters);
             case Command.CopyFrom copy -> data.copyFrom(copy);
             case Command.CopyTo copy -> data.copyTo(statement, copy.format(), parameters);
             case Command.Explain explain ->

@@ -7,6 +7,7 @@ import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.session.transaction.RowQueues;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.transaction.WriteMemory;
+import dev.shunt.subscription.Feeds;
 import java.time.Duration;
 
 /** Opens a node's sessions, and holds what they share. */
@@ -20,6 +21,7 @@ public final class Sessions {
     private static final Duration MEMORY_PATIENCE = Duration.ofSeconds(30);
 
     private final Database database;
+    private final Feeds feeds;
     private final Connections connections = new Connections();
     private final RowQueues rowQueues = new RowQueues();
     private final QueryRunner runner = new QueryRunner();
@@ -28,6 +30,7 @@ public final class Sessions {
 
     public Sessions(Database database) {
         this.database = database;
+        feeds = new Feeds(database);
     }
 
     public Session open(Client client, Login login, Settings settings) {
@@ -35,10 +38,12 @@ public final class Sessions {
         var cancellation = new Cancellation();
         var transaction = new Transaction(guarded, memory, cancellation);
         Connections.Connection connection = connections.open(login, settings, cancellation);
+        var block = new TransactionBlock(transaction, settings, client);
         return new Session(
                 guarded,
                 client,
-                new TransactionBlock(transaction, settings, client),
+                block,
+                new SubscribeStatements(guarded, feeds, block, settings, client, cancellation),
                 new DataStatements(guarded, rowQueues, runner, transaction, settings, client, connection),
                 settings,
                 cancellation,

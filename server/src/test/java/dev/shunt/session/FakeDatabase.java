@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
 import dev.shunt.database.Database;
@@ -564,5 +565,10 @@ public final class FakeDatabase implements Database {
     @Override
     public Snapshot backupPart(String handle) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Changelog changelog(String view) {
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "no view has a changelog here");
     }
 }

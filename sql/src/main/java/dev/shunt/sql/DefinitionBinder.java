@@ -55,7 +55,13 @@ final class DefinitionBinder {
             throw needless.get();
         }
         return new BoundView(
-                new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql()),
+                new ViewDefinition(
+                        view.name().text(),
+                        query.fields(),
+                        query.relation(),
+                        view.sql(),
+                        Optional.empty(),
+                        view.changelogMillis()),
                 needless.isPresent());
     }
 

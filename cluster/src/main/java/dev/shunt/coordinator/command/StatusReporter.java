@@ -112,7 +112,8 @@ final class StatusReporter {
     private Stream<StatusApi.StaleViews> setAside(ClusterState state) {
         GraphVersion live = state.journal().live();
         return term.ledger().setAside().withViewsIn(live).stream()
-                .map(group -> describe(group, Downstream.views(group.stores(), live.catalog())));
+                .map(group -> describe(
+                        group, Downstream.viewsAndChangelogs(group.stores(), live.catalog(), live.dataflow())));
     }
 
     private StatusApi.StaleViews describe(Interim interim, Catalog catalog) {

@@ -116,11 +116,12 @@ final class Checkpointer {
         return !saving && term.loop().since(workedAt).compareTo(IDLE_AFTER) >= 0 && roster.awaitsEpoch();
     }
 
-    boolean isDue() {
+    boolean isDue(boolean forOutputs) {
         if (saving || unsavedEpochs == 0) {
             return false;
         }
-        boolean wanted = hasUnsavedStep
+        boolean wanted = forOutputs
+                || hasUnsavedStep
                 || debt.isHolding()
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)

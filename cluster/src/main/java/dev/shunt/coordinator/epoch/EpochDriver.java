@@ -11,6 +11,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
@@ -53,6 +54,7 @@ final class EpochDriver {
     private final Pace pace;
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
+    private final Stamper stamper;
     private final ReplayDebt debt = new ReplayDebt();
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
@@ -104,6 +106,7 @@ final class EpochDriver {
         this.workers = workers;
         this.pace = pace;
         checkpoints = new Checkpointer(term, roster, workers, debt);
+        stamper = new Stamper(term);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
@@ -167,9 +170,8 @@ final class EpochDriver {
         if (busy) {
             return;
         }
-        if (epoch.number() > 0 && checkpoints.isDue()) {
-            busy = true;
-            checkpoints.cut(epoch, point, this::ready);
+        if (epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint())) {
+            stampOrCut();
             return;
         }
         if (checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
@@ -181,10 +183,26 @@ final class EpochDriver {
             boolean writesAreDue = hasWrites() && areWritesDue(urgent);
             if (!writesAreDue && hasBackfillsLeft() && fills.orElseThrow().needsEpoch()) {
                 run(idle, fills.orElseThrow().order(), true);
-            } else if (writesAreDue || isRedefined() || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
+            } else if (writesAreDue
+                    || isRedefined()
+                    || stamper.wantsAnEpoch()
+                    || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
                 runWrites();
             }
         });
+    }
+
+    private void stampOrCut() {
+        Optional<Ledger.Work> idle = stamper.hasStampToGive() && !unsent
+                ? workOfUpTo(0).filter(work -> stage.equals(Optional.of(Stage.of(work.journal(), work.setAside()))))
+                : Optional.empty();
+        if (idle.isPresent()) {
+            run(idle.get(), BuildOrder.NONE, true, Optional.of(stamper.take(epoch.generation())));
+        } else {
+            busy = true;
+            stamper.cut();
+            checkpoints.cut(epoch, point, this::ready);
+        }
     }
 
     private boolean hasBackfillsLeft() {
@@ -243,6 +261,10 @@ final class EpochDriver {
     }
 
     private void run(Ledger.Work work, BuildOrder order, boolean forFills) {
+        run(work, order, forFills, Optional.empty());
+    }
+
+    private void run(Ledger.Work work, BuildOrder order, boolean forFills, Optional<Stamp> stamp) {
         busy = true;
         fills.ifPresent(driver -> driver.epochStarted(order));
         Duration startedAt = term.loop().now();
@@ -284,7 +306,8 @@ final class EpochDriver {
                                 work.writes().endsTransaction(),
                                 order,
                                 WorkLimit.of(work.writes().rows(), term.limits().fanOutEntries()),
-                                work.twins().map(Twins::load)),
+                                work.twins().map(Twins::load),
+                                stamp),
                         done));
     }
 
@@ -327,6 +350,7 @@ final class EpochDriver {
         List<RowFailure> failures = oneForEachCheck(outcomes);
         boolean publishable = writes.endsTransaction()
                 && reachesFrontier(work.journal(), writes.load().isPresent());
+        stamper.epochEnded(work, reports, failures, publishable);
         trackBuilds(
                 reports,
                 build -> publishable
@@ -337,7 +361,8 @@ final class EpochDriver {
                 failures.stream()
                         .filter(failure -> !StoreId.isTwin(failure.check()))
                         .toList());
-        if (publishable && (writes.load().isEmpty() || !caughtUp || loadFeed.needsInterim())) {
+        if (publishable
+                && (writes.load().isEmpty() || !caughtUp || stamper.wantsACheckpoint() || loadFeed.needsInterim())) {
             caughtUp = true;
             List<SetAside> setAside = work.setAside().published(work.journal());
             var publication = new Publication(

@@ -241,9 +241,10 @@ final class EpochFailureHandler {
     }
 
     private static List<String> viewsOf(List<StoreId> stores, Plan plan) {
-        return Downstream.views(
+        return Downstream.viewsAndChangelogs(
                 Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
-                plan.next().catalog());
+                plan.next().catalog(),
+                plan.next().dataflow());
     }
 
     private static String couldNotBuild(List<StoreId> stores, Plan plan, String reason) {

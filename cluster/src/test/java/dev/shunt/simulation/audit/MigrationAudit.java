@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A request starts one migration, which goes live unless it was cancelled or fails, and is reported as it ended.
@@ -181,6 +183,20 @@ public final class MigrationAudit implements Observer {
 
     public Definition prior() {
         return versions.get(versions.size() - 2).definition();
+    }
+
+    /** Whether the view was dropped, or had other columns, in some version from one to another. */
+    public boolean changesColumns(String view, long from, long to) {
+        return Stream.of(Feature.values())
+                .filter(feature -> switch (feature) {
+                    case HIGHER_FLOOR, OTHER_KEY -> false;
+                    case NOTES -> view.equals("topics");
+                    case WEIGHTS -> view.equals("loads");
+                    case DOUBLED_COUNT, LARGEST_AMOUNT, COARSE_SPREAD, FAILING -> view.equals(feature.definition());
+                })
+                .anyMatch(feature -> LongStream.rangeClosed(from, to)
+                        .anyMatch(version -> expected(version).definition().has(feature)
+                                != expected(from).definition().has(feature)));
     }
 
     Expected expected(long version) {

@@ -1,5 +1,6 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.database.ChangePosition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Catalog;
@@ -81,6 +82,15 @@ public final class ReadAudit {
                     rows,
                     expected);
         });
+    }
+
+    /** A subscriber's copy of a view, with how often it has each row. */
+    public void copied(String view, ChangePosition position, Map<List<Integer>, Long> copy) {
+        Optional<Tables> tables = writes.at(new CommitPoint(position.point()));
+        world.check(tables.isPresent(), "%s is not at the end of a transaction", position);
+        Map<List<Integer>, Long> expected =
+                multiset(migrations.expected(position.version()).rows(view, tables.orElseThrow()));
+        world.check(copy.equals(expected), "a copy of %s at %s%n   was %s%n   not %s", view, position, copy, expected);
     }
 
     private List<List<Integer>> expectedRows(Publication publication, String relation, Tables base) {

@@ -50,6 +50,10 @@ public final class Client {
         this.gateway = gateway;
     }
 
+    Audits audits() {
+        return audits;
+    }
+
     public EventDrivenGateway gateway() {
         return gateway;
     }
@@ -203,7 +207,7 @@ public final class Client {
         return Futures.all(scans).thenApply(_ -> reading);
     }
 
-    private static List<Integer> numbers(Object[] row) {
+    static List<Integer> numbers(Object[] row) {
         return Arrays.stream(row)
                 .map(value -> value == null ? null : (Integer) ((Number) value).intValue())
                 .toList();

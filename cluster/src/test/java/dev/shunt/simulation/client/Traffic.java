@@ -2,13 +2,18 @@ package dev.shunt.simulation.client;
 
 import static java.time.Duration.ofSeconds;
 
+import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.loop.EventLoop;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
 import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -21,6 +26,7 @@ public final class Traffic {
     private final World world;
     private final Rows rows;
     private final Duration longestThought;
+    private final Map<String, Subscriber> subscribers = new HashMap<>();
     private boolean stopped;
     private Optional<BiFunction<Client, Client.Reading, CompletableFuture<Outcome>>> loads = Optional.empty();
 
@@ -44,6 +50,19 @@ public final class Traffic {
     public void alsoCopy() {
         loads = Optional.of(
                 (client, basis) -> client.copy(basis, rows.manyRows(basis), world.pick(List.of(1, 60, 1_000))));
+    }
+
+    /** Lets the one subscriber of a view read on through this client. Says whether it had reached the goal before. */
+    public boolean follow(String view, Client client, ChangePosition goal) {
+        Subscriber subscriber = subscribers.computeIfAbsent(view, _ -> new Subscriber(world, view));
+        EventLoop loop = client.gateway().loop();
+        loop.execute(() -> loop.await(subscriber.catchUp(client), _ -> {}, failure -> {
+            if (!(failure instanceof TransportException
+                    || (failure instanceof SqlException lost && lost.state() != SqlState.INTERNAL_ERROR))) {
+                bug(failure);
+            }
+        }));
+        return subscriber.hasReached(goal);
     }
 
     /** What is under way is still finished. */

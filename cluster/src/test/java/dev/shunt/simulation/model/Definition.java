@@ -1,6 +1,7 @@
 package dev.shunt.simulation.model;
 
 import dev.shunt.algebra.SourceFile;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,8 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One definition of the graph, as SQL. {@link Expected} says the same in Java. */
-public record Definition(SortedSet<Feature> features) {
-    public static final Definition PLAIN = new Definition(new TreeSet<>());
+public record Definition(SortedSet<Feature> features, boolean changelogs) {
+    public static final Definition PLAIN = new Definition(new TreeSet<>(), false);
+    public static final Definition WITH_CHANGELOGS = new Definition(new TreeSet<>(), true);
+    public static final Duration CHANGES_KEPT = Duration.ofSeconds(10);
 
     static final int DEFAULT_WEIGHT = 5;
 
@@ -25,7 +28,7 @@ public record Definition(SortedSet<Feature> features) {
         if (!next.remove(feature)) {
             next.add(feature);
         }
-        return new Definition(next);
+        return new Definition(next, changelogs);
     }
 
     /** Those of {@link Feature#definition} that the other has another text for. */
@@ -38,9 +41,12 @@ public record Definition(SortedSet<Feature> features) {
 
     /** This one, with the other's text for these definitions. */
     public Definition taking(Set<String> definitions, Definition other) {
-        return new Definition(Stream.of(Feature.values())
-                .filter(feature -> definitions.contains(feature.definition()) ? other.has(feature) : has(feature))
-                .collect(Collectors.toCollection(TreeSet::new)));
+        return new Definition(
+                Stream.of(Feature.values())
+                        .filter(feature ->
+                                definitions.contains(feature.definition()) ? other.has(feature) : has(feature))
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                changelogs || other.changelogs);
     }
 
     public List<SourceFile> sources() {
@@ -109,7 +115,8 @@ public record Definition(SortedSet<Feature> features) {
         files.put(name, "CREATE TABLE %s (id INT PRIMARY KEY, %s);".formatted(name, columns));
     }
 
-    private static void view(Map<String, String> files, String name, String query) {
-        files.put(name, "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query));
+    private void view(Map<String, String> files, String name, String query) {
+        String options = changelogs ? " WITH (changelog = '%d s')".formatted(CHANGES_KEPT.toSeconds()) : "";
+        files.put(name, "CREATE MATERIALIZED VIEW %s%s AS %s;".formatted(name, options, query));
     }
 }

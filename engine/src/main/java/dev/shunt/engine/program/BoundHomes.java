@@ -32,7 +32,7 @@ final class BoundHomes {
                         inputs,
                         old.forkOf());
             // Only demand and referrers begin with a home.
-            case Store.Ranking _, Store.Check _ -> store;
+            case Store.Ranking _, Store.Check _, Store.Output _ -> store;
         };
     }
 

@@ -1,6 +1,8 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
@@ -53,6 +55,11 @@ final class SpaceReconciler {
     }
 
     private void adopt(StoreNode node) {
+        if (node.store() instanceof Store.Output output) {
+            output.predecessor()
+                    .filter(old -> program.node(old) == null && held.contains(Space.of(old)))
+                    .ifPresent(old -> ShardChangelog.inherit(state, output, old));
+        }
         Map<String, Trace> found = state.traces(node.space());
         Map<String, Trace> adopted = node.operator().adopt(found);
         if (!adopted.equals(found)) {

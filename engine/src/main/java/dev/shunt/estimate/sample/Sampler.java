@@ -7,6 +7,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.operator.Operators;
 import dev.shunt.operator.PartShape;
 import dev.shunt.operator.StoreRows;
+import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.operator.ranking.RankingOperator;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.ByteWriter;
@@ -47,7 +48,11 @@ final class Sampler {
                 .filter(part -> !(store instanceof Store.Groups groups)
                         || PartShape.accumulatorsIn(part.getKey())
                                 .contains(groups.accumulators().getFirst().id()))
-                .map(part -> store instanceof Store.Ranking ? RankingOperator.rowsOf(state) : part.getValue())
+                .map(part -> switch (store) {
+                    case Store.Ranking _ -> RankingOperator.rowsOf(state);
+                    case Store.Output output -> new OutputOperator(output).allRows(state);
+                    case Store _ -> part.getValue();
+                })
                 .findFirst()
                 .orElse(null);
         rows = Operators.of(store).rows(state);
@@ -63,6 +68,7 @@ final class Sampler {
                                 : trace.shape().width() - ranking.order().size() + 1;
                     case Store.Index _ -> trace == null ? 0 : trace.shape().width();
                     case Store.Check _ -> 1;
+                    case Store.Output output -> output.fields().size();
                 });
     }
 

@@ -118,6 +118,10 @@ public final class IndexOperator implements StoreOperator {
         };
     }
 
+    public static StoreRows rowsOf(Trace part, int keyWidth) {
+        return new Shown(part, keyWidth);
+    }
+
     private record Shown(Trace part, int keyWidth) implements StoreRows {
         @Override
         public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {

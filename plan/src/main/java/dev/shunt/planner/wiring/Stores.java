@@ -37,6 +37,7 @@ public final class Stores {
                         inputs,
                         forkOf);
             case Store.Check _ -> new Store.Check(id, inputs, forkOf);
+            case Store.Output output -> output.with(id, inputs);
         };
     }
 
@@ -76,7 +77,7 @@ public final class Stores {
         return switch (unfed) {
             case Store.Groups groups -> withAccumulators(groups, List.of());
             case Store.Ranking ranking -> withLimit(ranking, OptionalLong.empty());
-            case Store.Index _, Store.Check _ -> unfed;
+            case Store.Index _, Store.Check _, Store.Output _ -> unfed;
         };
     }
 }

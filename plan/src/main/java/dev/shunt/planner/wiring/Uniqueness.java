@@ -31,7 +31,7 @@ public record Uniqueness(Circuit circuit) {
                 List<Edge> edges = circuit.edgesInto(Part.whole(id));
                 yield edges.size() == 1 && holds(edges.getFirst(), columns);
             }
-            case Store.Ranking _, Store.Check _ -> false;
+            case Store.Ranking _, Store.Check _, Store.Output _ -> false;
         };
     }
 

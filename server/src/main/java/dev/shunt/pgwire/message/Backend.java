@@ -2,6 +2,7 @@ package dev.shunt.pgwire.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -124,13 +126,32 @@ public final class Backend {
 
     public void flush() {
         closeGaps();
+        write(buffer.array(), complete);
+        buffer = buffer.capacity() > FIRST_CAPACITY ? ByteBuffer.allocate(FIRST_CAPACITY) : buffer.clear();
+        complete = 0;
+    }
+
+    /** The bytes of some messages, for {@link #send}. */
+    public static byte[] encode(Consumer<Backend> messages) {
+        var bytes = new ByteArrayOutputStream();
+        var backend = new Backend(bytes);
+        messages.accept(backend);
+        backend.flush();
+        return bytes.toByteArray();
+    }
+
+    /** Sends whole messages now, after all earlier ones. */
+    public void send(byte[] messages) {
+        flush();
+        write(messages, messages.length);
+    }
+
+    private void write(byte[] bytes, int length) {
         try {
-            output.write(buffer.array(), 0, complete);
+            output.write(bytes, 0, length);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        buffer = buffer.capacity() > FIRST_CAPACITY ? ByteBuffer.allocate(FIRST_CAPACITY) : buffer.clear();
-        complete = 0;
     }
 
     private ByteBuffer room(int bytes) {

@@ -37,6 +37,10 @@ public final class CopyFormatter {
         }
     }
 
+    public CopyFormat format() {
+        return format;
+    }
+
     public int columnCount() {
         return names.size();
     }

@@ -25,6 +25,15 @@ public sealed interface Command {
 
     record Declare(String cursor, Span sql) implements Data {}
 
+    /** SUBSCRIBE, by itself, within COPY or for a cursor. With {@code afterParameter}, the first parameter holds the position or NULL. */
+    record Subscribe(
+            WrittenName view,
+            Optional<String> after,
+            boolean afterParameter,
+            Optional<CopyFormat> copy,
+            Optional<String> cursor)
+            implements Command {}
+
     /** FETCH, or with {@code discards} MOVE. */
     record Fetch(String cursor, long count, boolean discards) implements Command {}
 

@@ -36,7 +36,26 @@ public final class CommandParser {
     }
 
     public static Command parse(Span statement) {
-        return new CommandParser(statement).statement();
+        Command command = new CommandParser(statement).statement();
+        return switch (command) {
+            case Command.CopyTo copy
+            when new Lexer(copy.sql()).at("subscribe") ->
+                new CommandParser(copy.sql()).subscribe(Optional.of(copy.format()), Optional.empty());
+            case Command.Declare declare
+            when new Lexer(declare.sql()).at("subscribe") ->
+                new CommandParser(declare.sql()).subscribe(Optional.empty(), Optional.of(declare.cursor()));
+            case Command _ -> command;
+        };
+    }
+
+    private Command subscribe(Optional<CopyFormat> copy, Optional<String> cursor) {
+        lexer.expect("subscribe");
+        lexer.accept("to");
+        WrittenName view = lexer.tableName();
+        boolean resumes = lexer.accept("after") && !lexer.accept("null");
+        Optional<String> after = resumes ? textOrParameter() : Optional.empty();
+        lexer.require(lexer.atEnd());
+        return new Command.Subscribe(view, after, resumes && after.isEmpty(), copy, cursor);
     }
 
     private Command statement() {
@@ -48,6 +67,9 @@ public final class CommandParser {
             return new Command.Query(sql);
         } else if (lexer.at("with")) {
             return afterCommonTables();
+        }
+        if (lexer.at("subscribe")) {
+            return subscribe(Optional.empty(), Optional.empty());
         }
         if (lexer.accept("explain")) {
             return explain();
@@ -209,14 +231,14 @@ public final class CommandParser {
         if (lexer.at(')')) {
             request = Optional.of("{}");
         } else {
-            request = callArgument();
+            request = textOrParameter();
         }
         lexer.expect(')');
         return new Command.Administer(command, request);
     }
 
     /** Drivers that put parameters into the text wrap them in parentheses. */
-    private Optional<String> callArgument() {
+    private Optional<String> textOrParameter() {
         boolean wrapped = lexer.accept('(');
         Optional<String> request = Optional.empty();
         if (lexer.atString()) {

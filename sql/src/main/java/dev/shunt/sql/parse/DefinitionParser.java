@@ -7,7 +7,11 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.TypeName;
+import dev.shunt.value.Interval;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -148,6 +152,7 @@ public final class DefinitionParser {
 
     private Definition view(Name name, int start) {
         List<Name> columns = tokens.optionalNames();
+        long changelogMillis = changelog();
         refuseStorageOptions();
         tokens.expect("as");
         var queries = new QueryParser(tokens);
@@ -155,7 +160,33 @@ public final class DefinitionParser {
         tokens.refuse("with", "no", "data");
         tokens.accept("with", "data");
         return new Definition.View(
-                name, columns, query, queries.inputs(), queries.functions(), tokens.textSince(start), start);
+                name,
+                columns,
+                query,
+                queries.inputs(),
+                queries.functions(),
+                changelogMillis,
+                tokens.textSince(start),
+                start);
+    }
+
+    /** For how many milliseconds {@code WITH (changelog = '1 hour')} keeps changes, or 0 without it. */
+    private long changelog() {
+        if (!tokens.accept("with", "(", "changelog")) {
+            return 0;
+        }
+        tokens.expect("=");
+        Token time = tokens.next(TokenKind.STRING);
+        tokens.expect(")");
+        var interval = (Interval) SourceError.at(time.start(), () -> ValueText.parse(time.text(), Type.INTERVAL));
+        long millis = Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())
+                        .toMillis()
+                + interval.micros() / 1000;
+        if (millis < 1000) {
+            throw new SourceError(
+                    time.start(), SqlState.INVALID_PARAMETER_VALUE, "a changelog must be kept for at least 1 second");
+        }
+        return millis;
     }
 
     /** It is a comment so that the file stays valid in PostgreSQL, and follows the name so that it is clear whose it is. */

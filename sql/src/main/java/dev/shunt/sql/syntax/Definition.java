@@ -24,7 +24,14 @@ public sealed interface Definition {
 
     /** {@code inputs} holds each mention of a table or view, and {@code functions} each call. */
     record View(
-            Name name, List<Name> columns, Query query, List<Name> inputs, List<Name> functions, String sql, int offset)
+            Name name,
+            List<Name> columns,
+            Query query,
+            List<Name> inputs,
+            List<Name> functions,
+            long changelogMillis,
+            String sql,
+            int offset)
             implements Definition {}
 
     /** Its name is in the schema of its relation. */

@@ -1,0 +1,38 @@
+package dev.shunt.database;
+
+import dev.shunt.algebra.Field;
+import java.util.List;
+import java.util.Optional;
+
+/** A view's changelog, pinned. All that it gives is in a recorded checkpoint. If the pin is lost, reads throw SERIALIZATION_FAILURE. */
+public interface Changelog extends AutoCloseable {
+    List<Field> fields();
+
+    /** Empty if there is nothing to read just now. */
+    Optional<Bounds> bounds();
+
+    /** Why it stands still, if it does. */
+    Optional<String> obstacle();
+
+    /** The view at the newest position, as insertions. */
+    Cursor rows();
+
+    /** Those at this position and later. Each position's retractions come first, and the order is the same for every reader. */
+    Cursor changesFrom(ChangePosition first);
+
+    @Override
+    void close();
+
+    /** It has every change after {@code oldest}, up to {@code newest}. */
+    record Bounds(ChangePosition oldest, ChangePosition newest) {}
+
+    record Delta(ChangePosition position, long weight, Object[] row) {}
+
+    interface Cursor extends AutoCloseable {
+        /** Null after the last. */
+        Delta next();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,176 @@
+package dev.shunt.engine.changelog;
+
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.codec.Codec;
+import dev.shunt.database.ChangePosition;
+import dev.shunt.database.Changelog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.output.OutputOperator;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.Lists;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * One shard's part of a changelog: segments, each a trace in the output's space, which its note lists.
+ *
+ * <p>Few changes are copied into a segment with others, behind their point, version and sign. Many, as from a swap or a load, stay the
+ * runs that they are, and become a segment by themselves. A segment is dropped whole, once its last change is old enough.
+ */
+public final class ShardChangelog {
+    /** The point, the version and the sign. */
+    static final int STAMP_COLUMNS = 3;
+
+    /** So at most an eighth more is kept than was asked for. */
+    private static final int SEGMENTS = 8;
+
+    private static final long MOST_COPIED_BYTES = 4 << 20;
+
+    /** @param checkpoint that of the newest stamp */
+    public record Head(Changelog.Bounds bounds, CheckpointId checkpoint) {
+        /** Shards are stamped together, but each drops its own segments. */
+        public Head and(Head other) {
+            return bounds.oldest().covers(other.bounds.oldest()) ? this : other;
+        }
+
+        /** Whether no replay can undo it, if it was read in this generation. One of an earlier generation has come from a checkpoint. */
+        public boolean isFinal(long generation, CheckpointId recorded) {
+            return checkpoint.generation() < generation
+                    || (recorded.generation() == generation && !recorded.precedes(checkpoint));
+        }
+    }
+
+    /** @param bulk whether it has one position, and its rows no stamp columns */
+    record Segment(String trace, boolean bulk, ChangePosition last, long firstMillis, long lastMillis) {}
+
+    record Note(Head head, List<Segment> segments) {}
+
+    private final Store.Output output;
+    private final OutputOperator operator;
+    private final Map<String, Trace> traces;
+    private final Optional<Head> head;
+    private final List<Segment> segments;
+
+    public ShardChangelog(StateReader state, Store.Output output) {
+        this.output = output;
+        operator = new OutputOperator(output);
+        traces = new HashMap<>(state.traces(Space.of(output.id())));
+        Optional<Note> note = state.note(Space.of(output.id())).map(bytes -> Codec.decode(bytes, Note.class));
+        head = note.map(Note::head);
+        segments = new ArrayList<>(note.map(Note::segments).orElse(List.of()));
+    }
+
+    /** Gives an output all that its predecessor has. Its own rows are the difference of the two, and join the pending changes. */
+    public static void inherit(ShardState state, Store.Output output, StoreId predecessor) {
+        var operator = new OutputOperator(output);
+        Space own = Space.of(output.id());
+        var traces = new HashMap<>(state.traces(Space.of(predecessor)));
+        traces.merge(
+                operator.pendingPart(),
+                operator.allRows(state.traces(own)),
+                (older, newer) -> new Trace(older.shape(), Lists.concatenate(older.runs(), newer.runs())));
+        state.put(own, traces);
+        state.note(Space.of(predecessor)).ifPresent(note -> state.note(own, note));
+    }
+
+    /** Empty before the first stamp. */
+    public Optional<Head> head() {
+        return head;
+    }
+
+    List<Segment> segments() {
+        return segments;
+    }
+
+    Trace trace(String name) {
+        return operator.trace(traces, name);
+    }
+
+    /** Writes to the state that this was read from. What comes before the first stamp is no change, but where the changelog begins. */
+    public void stamp(Stamp stamp, ShardState state, WorkContext work) {
+        ChangePosition oldest = head.map(old -> old.bounds.oldest()).orElse(stamp.position());
+        boolean advances =
+                head.map(old -> !old.bounds.newest().equals(stamp.position())).orElse(true);
+        Trace pending = trace(operator.pendingPart());
+        if (advances && pending.storedRows() > 0) {
+            traces.remove(operator.pendingPart());
+            traces.put(OutputOperator.STAMPED, trace(OutputOperator.STAMPED).plus(pending, work));
+            if (head.isPresent()) {
+                append(pending, stamp, work);
+            }
+        }
+        while (!segments.isEmpty() && stamp.atMillis() - segments.getFirst().lastMillis > output.keptMillis()) {
+            Segment expired = segments.removeFirst();
+            traces.remove(expired.trace);
+            oldest = expired.last;
+        }
+        var next = new Head(new Changelog.Bounds(oldest, stamp.position()), stamp.checkpoint());
+        state.put(Space.of(output.id()), traces);
+        state.note(Space.of(output.id()), Codec.encode(new Note(next, segments)));
+    }
+
+    private void append(Trace changes, Stamp stamp, WorkContext work) {
+        String name = "changes from " + stamp.position();
+        long now = stamp.atMillis();
+        if (changes.storedRows() > work.sizes().bufferRows()
+                || changes.runs().stream().mapToLong(Run::bytes).sum() > MOST_COPIED_BYTES) {
+            traces.put(name, changes);
+            segments.add(new Segment(name, true, stamp.position(), now, now));
+            return;
+        }
+        List<WeightedBatch> batches =
+                changes.read(List.of(PositionRange.ALL), new BitSet(), work).toList();
+        if (batches.isEmpty()) {
+            return;
+        }
+        BatchShape shape =
+                OutputOperator.shapeOf(STAMP_COLUMNS + output.fields().size());
+        Run run = Run.onHeap(
+                shape,
+                Stream.of(-1, 1)
+                        .flatMap(sign -> batches.stream().map(rows -> stamped(rows, stamp.position(), sign)))
+                        .filter(rows -> rows.size() > 0)
+                        .toList(),
+                work);
+        boolean joinsLast = !segments.isEmpty()
+                && !segments.getLast().bulk
+                && now - segments.getLast().firstMillis < output.keptMillis() / SEGMENTS;
+        Segment open = joinsLast ? segments.removeLast() : new Segment(name, false, stamp.position(), now, now);
+        traces.put(
+                open.trace, traces.getOrDefault(open.trace, Trace.empty(shape)).attach(run));
+        segments.add(new Segment(open.trace, false, stamp.position(), open.firstMillis, now));
+    }
+
+    /** Those of one sign. Their weights become positive, or merges would be run in the hope that they cancel. */
+    private static WeightedBatch stamped(WeightedBatch all, ChangePosition position, int sign) {
+        WeightedBatch rows = all.whereWeight(weight -> Long.signum(weight) == sign);
+        Stream<Vector> stamp = LongStream.of(position.point(), position.version(), sign)
+                .mapToObj(value -> {
+                    var values = new long[rows.size()];
+                    Arrays.fill(values, value);
+                    return new Vector.Longs(LongForm.INTEGER, values, null);
+                });
+        return new WeightedBatch(
+                Stream.concat(stamp, Stream.of(rows.columns())).toArray(Vector[]::new),
+                Arrays.stream(rows.weights(), 0, rows.size()).map(Math::abs).toArray(),
+                rows.size());
+    }
+}

@@ -1,0 +1,33 @@
+# Outputs: positions that no replay can move, and a difference that needs no old version
+
+**The problem.** The only way to learn what changed in a view was to dump it again: 7 s and 274 MB for one view of `parcels`. A changelog has two hard parts.
+A replay after a failover cuts epochs elsewhere, so an epoch's changes cannot be sent. And at a swap, subscribers need the difference of two versions, of which the old
+one may have stopped, or lost its state.
+
+## Where a position lies
+| Option | For | Against |
+|---|---|---|
+| Log each published epoch's end, and replay in the same epochs | Changes leave one epoch after the write | A replay is one long epoch today, which is about twice as fast. Backfills, freezes and set-asides would have to replay at the same places too |
+| **Send only what a recorded checkpoint holds** | A checkpoint is never undone, so there is nothing to prove about replays | More checkpoints, and their delay |
+
+Only the second was built. Whether an output equals its view is known only once all shards have reported, since any may hold a row that fails a check. So the stamp is an
+empty epoch of its own, just before the cut. An output that is not whole is simply left out of it, and its changes go on adding up. That one rule covers failing views, unfinished
+transactions, large loads, rebuilds and views that are set aside. Its price is that a large load delays the other writes to the same view; an output on twins would not, and was not built.
+
+## The difference at a swap
+| Option | Against |
+|---|---|
+| New flows less old flows | The old flows are gone when a view is set aside without a freeze, and are the suspects under `shunt rebuild` |
+| Keep both versions' rows, and subtract on each read | Every subscriber pays for two scans, and both copies stay for the whole retention |
+| **New flows less the output's own copy of the rows** | A copy of the view on disk |
+
+The third is an ordinary backfill with two inputs, so it is paced, resumed, estimated and held like any other, and the engine gained one rule: a shard that loses the old output
+hands its runs to the successor. The copy also gives snapshots exactly at a position. The rest of the planner never sees an output, as they are added to a finished plan.
+
+## Resuming within a position
+A position can have hundreds of millions of rows. Each row carries its number in an order that does not depend on who leads a shard, so any row's position can be given back.
+Resuming reads and skips the rows before it.
+
+## What the tests found
+The simulation keeps a copy of every view through storms, and compares it with the model at each position. It found one bug: an output that was set aside by itself was mended
+from stores of a later group that was still set aside. The check for such reads had looked at the plan before its outputs were added.

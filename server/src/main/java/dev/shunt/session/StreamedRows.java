@@ -1,0 +1,96 @@
+package dev.shunt.session;
+
+import dev.shunt.session.transaction.Cancellation;
+import dev.shunt.subscription.SharedRows;
+import dev.shunt.subscription.Subscription;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.Supervision;
+import java.util.Optional;
+
+/** The rows of a SUBSCRIBE. They never end, so whoever waits for a number of them stops at a mark too. */
+public final class StreamedRows implements RowCursor {
+    private final Subscription subscription;
+    private final Cancellation cancellation;
+    private final Runnable beforeWaiting;
+    private final boolean isFetch;
+    private long left;
+    private boolean waited;
+
+    /** {@code beforeWaiting} may write to the client. */
+    StreamedRows(Subscription subscription, Cancellation cancellation, Runnable beforeWaiting) {
+        this(subscription, cancellation, beforeWaiting, false, Long.MAX_VALUE);
+    }
+
+    private StreamedRows(
+            Subscription subscription, Cancellation cancellation, Runnable beforeWaiting, boolean isFetch, long most) {
+        this.subscription = subscription;
+        this.cancellation = cancellation;
+        this.beforeWaiting = beforeWaiting;
+        this.isFetch = isFetch;
+        left = most;
+    }
+
+    /** At most so many of these rows, up to the next mark. Closing them leaves these open. */
+    StreamedRows fetch(long most) {
+        return new StreamedRows(subscription, cancellation, beforeWaiting, true, most);
+    }
+
+    /** Whether these are all of a subscription's rows, and the last that was given is a mark. */
+    public static boolean isPaused(RowCursor rows) {
+        return rows instanceof StreamedRows stream && !stream.isFetch && stream.subscription.isAtMark();
+    }
+
+    /** As {@link Subscription#nextShared}, if these rows are streamed. If it is empty, go on with {@link #next}. */
+    public static Optional<SharedRows> nextShared(RowCursor rows, long most) {
+        RowCursor source = rows instanceof FetchedRows fetched ? fetched.rest() : rows;
+        return source instanceof StreamedRows stream ? stream.nextShared(most) : Optional.empty();
+    }
+
+    private Optional<SharedRows> nextShared(long most) {
+        if (left == 0) {
+            return Optional.empty();
+        }
+        awaitNews();
+        Optional<SharedRows> page = subscription.nextShared(Math.min(most, left));
+        page.ifPresent(rows -> gave(rows.rows().size()));
+        return page;
+    }
+
+    @Override
+    public Object[] next() {
+        while (left > 0) {
+            awaitNews();
+            Object[] row = cancellation.interruptibly(subscription::next);
+            if (row != null) {
+                Supervision.nextRow();
+                gave(1);
+                return row;
+            }
+            beforeWaiting.run();
+        }
+        return null;
+    }
+
+    private void awaitNews() {
+        if (subscription.isAtMark() && !waited) {
+            waited = true;
+            beforeWaiting.run();
+            cancellation.interruptibly(() -> {
+                subscription.awaitNews();
+                return null;
+            });
+        }
+    }
+
+    private void gave(int rows) {
+        waited = false;
+        left = isFetch && subscription.isAtMark() ? 0 : left - rows;
+    }
+
+    @Override
+    public void close() {
+        if (!isFetch) {
+            subscription.close();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package dev.shunt.subscription;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.database.ChangePosition;
+import dev.shunt.database.Changelog;
+import dev.shunt.database.Database;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one view's changelog for all its subscribers on this node, so that the shards are asked once. It keeps the last seconds' rows.
+ * That is only a cache: a subscriber who needs anything else, or finds that this has failed, reads the changelog itself.
+ */
+final class Feed implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+    static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration KEPT_FOR = Duration.ofSeconds(3);
+    private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
+    private static final long MOST_BYTES = Math.min(64 << 20, MEMORY.limitBytes() / 16);
+    private static final int PAGE_BYTES = 256 << 10;
+
+    /** What the changelog was last seen to be. */
+    record News(List<Field> fields, ChangePosition newest) {}
+
+    private record Kept(SharedRows rows, long bytes, long sinceNanos) {}
+
+    private final Database database;
+    private final String view;
+    private final Set<Subscription> subscribers = ConcurrentHashMap.newKeySet();
+
+    /** By the bookmark that they follow. */
+    private final Map<String, Kept> kept = new ConcurrentHashMap<>();
+
+    private final Deque<String> keptInOrder = new ArrayDeque<>();
+    private long keptBytes;
+
+    /** Empty at first, and after a failure. */
+    private volatile Optional<News> news = Optional.empty();
+
+    private volatile Optional<String> obstacle = Optional.empty();
+    private volatile CountDownLatch nextNews = new CountDownLatch(1);
+    private volatile boolean ended;
+
+    Feed(Database database, String view) {
+        this.database = database;
+        this.view = view;
+    }
+
+    void add(Subscription subscriber) {
+        subscribers.add(subscriber);
+    }
+
+    /** True if it was the last, which ends the feed. */
+    boolean remove(Subscription subscriber) {
+        subscribers.remove(subscriber);
+        ended = subscribers.isEmpty();
+        return ended;
+    }
+
+    Optional<News> news() {
+        return news;
+    }
+
+    Optional<String> obstacle() {
+        return obstacle;
+    }
+
+    /** Opens once the news are other than now. */
+    CountDownLatch nextNews() {
+        return nextNews;
+    }
+
+    Optional<SharedRows> after(String bookmark) {
+        return Optional.ofNullable(kept.get(bookmark)).map(Kept::rows);
+    }
+
+    @Override
+    public void run() {
+        try {
+            while (!ended) {
+                announce(look());
+                forgetWhile(oldest -> System.nanoTime() - oldest.sinceNanos > KEPT_FOR.toNanos());
+                subscribers.forEach(Subscription::releaseIfIdle);
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        } finally {
+            forgetWhile(_ -> true);
+        }
+    }
+
+    private Optional<News> look() {
+        try (Changelog log = database.changelog(view)) {
+            obstacle = log.obstacle();
+            if (log.bounds().isEmpty()) {
+                return news.filter(last -> last.fields.equals(log.fields()));
+            }
+            Changelog.Bounds bounds = log.bounds().get();
+            news.map(News::newest)
+                    .filter(last ->
+                            subscribers.size() > 1 && last.covers(bounds.oldest()) && !last.covers(bounds.newest()))
+                    .ifPresent(last -> keep(log, last));
+            return Optional.of(new News(log.fields(), bounds.newest()));
+        } catch (SqlException failure) {
+            return failure.state() == SqlState.SERIALIZATION_FAILURE ? news : Optional.empty();
+        } catch (RuntimeException bug) {
+            LOG.error("Could not follow the changelog of {}", view, bug);
+            return Optional.empty();
+        }
+    }
+
+    /** Keeps nothing if there is too much. */
+    private void keep(Changelog log, ChangePosition last) {
+        var pages = new ArrayList<Kept>();
+        var page = new ArrayList<Object[]>();
+        long total = 0;
+        long bytes = 0;
+        try (var rows = new ChangeRows(log, Optional.of(new Bookmark(last, 0)))) {
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                page.add(row);
+                bytes += MemoryAllowance.sizeOf(row);
+                if (total + bytes > MOST_BYTES) {
+                    return;
+                }
+                if (bytes >= PAGE_BYTES || Subscription.isMark(row)) {
+                    pages.add(new Kept(new SharedRows(log.fields(), List.copyOf(page)), bytes, System.nanoTime()));
+                    page.clear();
+                    total += bytes;
+                    bytes = 0;
+                }
+            }
+        }
+        long room = MOST_BYTES - total;
+        forgetWhile(_ -> keptBytes > room);
+        if (MEMORY.usedBytes() + total > MEMORY.limitBytes() / 2) {
+            return;
+        }
+        MEMORY.take(total, "the changes that subscribers share");
+        keptBytes += total;
+        String bookmark = last.toString();
+        for (Kept each : pages) {
+            kept.put(bookmark, each);
+            keptInOrder.add(bookmark);
+            bookmark = each.rows.end();
+        }
+    }
+
+    private void forgetWhile(Predicate<Kept> isDue) {
+        while (!keptInOrder.isEmpty() && isDue.test(kept.get(keptInOrder.getFirst()))) {
+            long bytes = kept.remove(keptInOrder.remove()).bytes;
+            keptBytes -= bytes;
+            MEMORY.giveBack(bytes);
+        }
+    }
+
+    private void announce(Optional<News> latest) {
+        if (!latest.equals(news)) {
+            CountDownLatch awaited = nextNews;
+            news = latest;
+            nextNews = new CountDownLatch(1);
+            awaited.countDown();
+        }
+    }
+}

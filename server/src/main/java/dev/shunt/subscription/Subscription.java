@@ -1,0 +1,274 @@
+package dev.shunt.subscription;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.database.Changelog;
+import dev.shunt.database.Database;
+import dev.shunt.value.Lists;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * One subscriber's way through a changelog. It pulls, so nothing queues up for a slow one, whose only state is its bookmark. A row is
+ * a bookmark, then +1 or -1 and the view's columns, or 0 and NULLs for a mark of progress.
+ */
+public final class Subscription implements AutoCloseable {
+    public static final int POSITION = 0;
+    public static final int DIFF = 1;
+    public static final int VALUES = 2;
+
+    private static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
+    private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+    /** A read pins the files of an epoch, so it is ended if no row is taken for this long. Only that of a snapshot cannot go on later. */
+    private static final Duration IDLE_IN_CHANGES = Duration.ofSeconds(10);
+
+    private static final Duration IDLE_IN_SNAPSHOT = Duration.ofMinutes(5);
+
+    private final Database database;
+    private final Feeds feeds;
+    private final String view;
+    private final List<Field> fields;
+    private final Feed feed;
+    private final ReentrantLock lock = new ReentrantLock();
+
+    /** Of the last row that was given, or null if the snapshot has yet to begin. */
+    private String bookmark;
+
+    private Iterator<Object[]> shared = Collections.emptyIterator();
+
+    /** Its own read of the changelog, or null. */
+    private volatile ChangeRows own;
+
+    private boolean atMark;
+    private boolean pulled;
+    private long pulledAtNanos;
+
+    /** Without a bookmark it starts with a snapshot. */
+    public Subscription(Database database, Feeds feeds, String view, Optional<Bookmark> after) {
+        this.database = database;
+        this.feeds = feeds;
+        this.view = view;
+        bookmark = after.map(Bookmark::toString).orElse(null);
+        try (Changelog log = pin(database, view)) {
+            fields = log.fields();
+            after.ifPresent(place -> log.bounds().ifPresent(bounds -> place.requireWithin(bounds, view)));
+        }
+        feed = feeds.join(view, this);
+    }
+
+    /** The columns that a subscription would have. */
+    public static List<Field> fieldsOf(Database database, String view) {
+        try (Changelog log = pin(database, view)) {
+            return withOwnColumns(log.fields());
+        }
+    }
+
+    public List<Field> fields() {
+        return withOwnColumns(fields);
+    }
+
+    private static List<Field> withOwnColumns(List<Field> ofView) {
+        return Lists.concatenate(
+                List.of(new Field("shunt_position", Type.TEXT), new Field("shunt_diff", Type.INT)), ofView);
+    }
+
+    public static boolean isMark(Object[] row) {
+        return (Long) row[DIFF] == 0;
+    }
+
+    public boolean isAtMark() {
+        return atMark;
+    }
+
+    /** Why the view's changes are held back, if they are. */
+    public Optional<String> obstacle() {
+        return feed.obstacle();
+    }
+
+    /** Whether the last row was a mark, and no later one is known. */
+    public boolean isCaughtUp() {
+        return atMark
+                && feed.news()
+                        .filter(news -> news.fields().equals(fields)
+                                && Bookmark.parse(bookmark).position().covers(news.newest()))
+                        .isPresent()
+                && own == null;
+    }
+
+    /** Returns once it is not caught up, or after a second. */
+    public void awaitNews() {
+        CountDownLatch news = feed.nextNews();
+        if (isCaughtUp() || (own == null && atMark && feed.news().isEmpty())) {
+            await(news, HEARTBEAT);
+        }
+    }
+
+    /** The next rows all at once, if others get the same and there are at most so many. Only the last can be a mark. */
+    public Optional<SharedRows> nextShared(long most) {
+        if (own != null || shared.hasNext()) {
+            return Optional.empty();
+        }
+        Optional<SharedRows> page = sharedPage().filter(rows -> rows.rows().size() <= most);
+        page.ifPresent(rows -> passed(rows.rows().getLast()));
+        return page;
+    }
+
+    /** If it is caught up, that is the last mark again. Null if the changelog cannot be read just now. */
+    public Object[] next() {
+        lock.lock();
+        try {
+            pulled = true;
+            Object[] row = find();
+            if (row != null) {
+                passed(row);
+            }
+            return row;
+        } catch (SqlException failure) {
+            endOwnRead();
+            if (failure.state() != SqlState.SERIALIZATION_FAILURE) {
+                throw failure;
+            }
+            requireWholeSnapshot();
+            pause();
+            return null;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void passed(Object[] row) {
+        bookmark = (String) row[POSITION];
+        atMark = isMark(row);
+    }
+
+    private Object[] find() {
+        if (own == null && !shared.hasNext()) {
+            requireWholeSnapshot();
+            if (isCaughtUp()) {
+                return ChangeRows.mark(Bookmark.parse(bookmark).position(), fields.size());
+            }
+            sharedPage().ifPresentOrElse(page -> shared = page.rows().iterator(), this::beginOwnRead);
+        }
+        if (own == null) {
+            return shared.hasNext() ? shared.next() : null;
+        }
+        Object[] row = own.next();
+        if (own.hasEnded()) {
+            endOwnRead();
+        }
+        return row;
+    }
+
+    private Optional<SharedRows> sharedPage() {
+        return Optional.ofNullable(bookmark)
+                .flatMap(feed::after)
+                .filter(page -> page.fields().equals(fields));
+    }
+
+    private void requireWholeSnapshot() {
+        if (Bookmark.IN_SNAPSHOT.equals(bookmark)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the snapshot of \"%s\" was cut short, by a failover or because it was read too slowly; discard its rows, and subscribe again"
+                            .formatted(view));
+        }
+    }
+
+    private void beginOwnRead() {
+        CountDownLatch news = feed.nextNews();
+        Changelog log = pin(database, view);
+        try {
+            if (!log.fields().equals(fields)) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "a migration has changed the columns of \"%s\", which ends this subscription; discard your copy, and subscribe without AFTER"
+                                .formatted(view));
+            }
+            Optional<Bookmark> after = Optional.ofNullable(bookmark).map(Bookmark::parse);
+            log.bounds().ifPresent(bounds -> {
+                after.ifPresent(place -> place.requireWithin(bounds, view));
+                own = new ChangeRows(log, after);
+            });
+        } finally {
+            if (own == null) {
+                log.close();
+            }
+        }
+        if (own == null) {
+            await(news, HEARTBEAT);
+        }
+    }
+
+    private void endOwnRead() {
+        if (own != null) {
+            own.close();
+            own = null;
+        }
+    }
+
+    /** For the feed's thread. */
+    void releaseIfIdle() {
+        if (own != null && lock.tryLock()) {
+            try {
+                pulledAtNanos = pulled ? System.nanoTime() : pulledAtNanos;
+                pulled = false;
+                if (System.nanoTime() - pulledAtNanos
+                        > (Bookmark.IN_SNAPSHOT.equals(bookmark) ? IDLE_IN_SNAPSHOT : IDLE_IN_CHANGES).toNanos()) {
+                    endOwnRead();
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** Tries again while a failover takes the epochs away. */
+    private static Changelog pin(Database database, String view) {
+        long deadline = System.nanoTime() + FAILOVER_PATIENCE.toNanos();
+        while (true) {
+            try {
+                return database.changelog(view);
+            } catch (SqlException failure) {
+                if (failure.state() != SqlState.SERIALIZATION_FAILURE) {
+                    throw failure;
+                }
+                if (System.nanoTime() - deadline > 0) {
+                    throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, failure.getMessage());
+                }
+                pause();
+            }
+        }
+    }
+
+    private static void pause() {
+        await(new CountDownLatch(1), Feed.PAUSE);
+    }
+
+    private static void await(CountDownLatch latch, Duration most) {
+        try {
+            var _ = latch.await(most.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "the subscription was cancelled");
+        }
+    }
+
+    @Override
+    public void close() {
+        feeds.leave(view, this);
+        lock.lock();
+        try {
+            endOwnRead();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Follows views' changelogs for their subscribers. */
+package dev.shunt.subscription;
