@@ -1,0 +1,1 @@
+CREATE TABLE accounts (id BIGINT PRIMARY KEY, email TEXT NOT NULL, country TEXT, plan TEXT NOT NULL, signed_up_at TIMESTAMP NOT NULL);

@@ -1,0 +1,1 @@
+CREATE TABLE tickets (id BIGINT PRIMARY KEY, account_id BIGINT NOT NULL, priority TEXT, body TEXT NOT NULL, opened_at TIMESTAMP NOT NULL);

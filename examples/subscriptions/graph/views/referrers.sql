@@ -1,0 +1,3 @@
+CREATE MATERIALIZED VIEW referrers AS
+SELECT DISTINCT split_part(referrer, '/', 3) AS site, device
+FROM visits;
