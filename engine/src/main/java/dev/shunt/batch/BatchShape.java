@@ -108,9 +108,25 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
 
     /** Sorts the rows, combines those of one position, and leaves out the ones that then add nothing. Later rows are newer. */
     public WeightedBatch consolidate(WeightedBatch rows) {
-        return rows.size() == 0
-                ? rows
-                : combine(rows, RowSorter.rank(rows, order)).rows();
+        if (rows.size() == 0) {
+            return rows;
+        }
+        RowSorter sorter = RowSorter.sort(rows, order);
+        int[] sorted = sorter.order();
+        if (sorted == null || totals() > 0) {
+            return combine(rows, sorter.ranks()).rows();
+        }
+        // Going by places writes in order, where going by ranks would miss the cache for each row.
+        boolean[] repeats = sorter.repeats();
+        var weights = new long[sorted.length];
+        boolean adds = combine instanceof Combine.AddWeights;
+        int last = -1;
+        for (int place = 0; place < sorted.length; place++) {
+            last += repeats[place] ? 0 : 1;
+            sorted[last] = sorted[place];
+            weights[last] = Math.addExact(adds ? weights[last] : 0, rows.weights()[sorted[last]]);
+        }
+        return withoutZeros(rows, sorted, weights, new Vector[width]).rows();
     }
 
     /**
@@ -126,22 +142,28 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         var newest = new int[ranks.count()];
         var weights = new long[ranks.count()];
         boolean adds = combine instanceof Combine.AddWeights;
-        int moved = 0;
+
         for (int row = 0; row < rows.size(); row++) {
             int rank = rankOfRow[row];
             newest[rank] = row;
             weights[rank] = adds ? Math.addExact(weights[rank], rows.weights()[row]) : rows.weights()[row];
-            moved |= rank ^ row;
         }
         var columns = new Vector[width];
         if (combine instanceof Combine.AddTotals) {
             addTotals(rows, ranks, columns, weights);
         }
+        return withoutZeros(rows, newest, weights, columns);
+    }
+
+    /** @param columns has the totals, and gets the rest */
+    private Combined withoutZeros(WeightedBatch rows, int[] newest, long[] weights, Vector[] columns) {
         var kept = new int[weights.length];
         int count = 0;
+        int moved = 0;
         for (int rank = 0; rank < kept.length; rank++) {
             long weight = weights[rank];
             kept[count] = rank;
+            moved |= rank ^ newest[rank];
             newest[count] = newest[rank];
             weights[count] = weight;
             count += weight == 0 ? 0 : 1;
@@ -161,9 +183,10 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
     /** Gives each rank its totals, and a weight of 1 unless those are all 0. */
     private void addTotals(WeightedBatch rows, Ranks ranks, Vector[] columns, long[] weights) {
         var adds = new boolean[weights.length];
+        boolean allAdd = false;
         for (int column = width - totals(); column < width; column++) {
             columns[column] = Totals.sum(rows.columns()[column], rows.size(), ranks);
-            Totals.flagNonZero(columns[column], adds);
+            allAdd = allAdd || Totals.flagNonZero(columns[column], adds);
         }
         for (int rank = 0; rank < adds.length; rank++) {
             weights[rank] = adds[rank] ? 1 : 0;
@@ -206,6 +229,10 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         if (shardCount == 1 || shards.length == 0) {
             return shards;
         }
+        if (shards.length > 1 && isOneLong(rows)) {
+            Arrays.fill(shards, shardsOf(new WeightedBatch(rows.columns(), rows.weights(), 1), shardCount)[0]);
+            return shards;
+        }
         var hashes = new long[shards.length];
         Arrays.fill(hashes, KeyHash.START);
         boolean inTwoSteps = spread > 0 && partitionWidth > 1;
@@ -225,6 +252,15 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
             int shard = shards[row] + KeyHash.shardOf(KeyHash.finish(hashes[row]), steps);
             shards[row] = shard < shardCount ? shard : shard - shardCount;
         }
+    }
+
+    /** Whether all rows are spread by the same long, as those that stay at their home are. */
+    private boolean isOneLong(WeightedBatch rows) {
+        return partitionWidth == 1
+                && order.parts().getFirst() instanceof RowOrder.Key key
+                && rows.columns()[key.column()] instanceof Vector.Longs longs
+                && longs.nulls() == null
+                && Arrays.equals(longs.values(), 1, rows.size(), longs.values(), 0, rows.size() - 1);
     }
 
     private static void addToHashes(RowOrder.Part part, WeightedBatch rows, long[] hashes) {

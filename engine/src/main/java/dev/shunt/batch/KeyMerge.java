@@ -1,27 +1,23 @@
-package dev.shunt.operator.join;
+package dev.shunt.batch;
 
-import dev.shunt.batch.Keys;
-import dev.shunt.batch.Positions;
-import dev.shunt.batch.RowOrder;
-import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 
 /** Finds sorted rows among sorted keys by going through both in step. */
-final class KeyMerge {
+public final class KeyMerge {
     /** With more, a binary search for each row is quicker. */
     private static final int MOST_KEYS_FOR_A_ROW = 32;
 
     private KeyMerge() {}
 
     /** The keys as rows, without weights. */
-    static WeightedBatch rowsOf(Keys keys) {
+    public static WeightedBatch rowsOf(Keys keys) {
         return new WeightedBatch(keys.columns(), null, keys.size());
     }
 
-    static Keys where(Keys keys, IntPredicate wanted) {
+    public static Keys where(Keys keys, IntPredicate wanted) {
         var kept = new int[keys.size()];
         int count = 0;
         for (int key = 0; key < kept.length; key++) {
@@ -32,7 +28,7 @@ final class KeyMerge {
     }
 
     /** For each row, the index of the key that it starts with, or -1. */
-    static int[] find(WeightedBatch rows, Keys keys) {
+    public static int[] find(WeightedBatch rows, Keys keys) {
         var found = new int[rows.size()];
         Arrays.fill(found, -1);
         if (rows.size() == 0 || keys.size() == 0) {
@@ -76,7 +72,7 @@ final class KeyMerge {
     }
 
     /** Compares a row of one batch with a row of another, by their first {@code width} columns. */
-    static IntBinaryOperator order(WeightedBatch one, WeightedBatch other, int width) {
+    public static IntBinaryOperator order(WeightedBatch one, WeightedBatch other, int width) {
         var ones = new long[width][];
         var others = new long[width][];
         for (int part = 0; part < width; part++) {
@@ -97,7 +93,7 @@ final class KeyMerge {
     }
 
     /** Whether comparing their longs is comparing their values. */
-    static boolean areLongsAlike(Vector one, Vector other) {
+    public static boolean areLongsAlike(Vector one, Vector other) {
         return one instanceof Vector.Longs ones
                 && other instanceof Vector.Longs others
                 && ones.form() == others.form()
@@ -105,7 +101,7 @@ final class KeyMerge {
                 && others.nulls() == null;
     }
 
-    static long[] longsOf(Vector column) {
+    public static long[] longsOf(Vector column) {
         return ((Vector.Longs) column).values();
     }
 }

@@ -2,15 +2,15 @@ package dev.shunt.batch;
 
 import dev.shunt.value.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 
 /**
- * Sorts ranges of keys, and moves an index along with each. It is stable, and passes over the bits in which no keys differ. Keys that
+ * Sorts ranges of keys, and moves an index along with each. It is stable, and starts with the highest bits in which keys differ. Keys that
  * come as a few sorted stretches are merged instead, and keys that mostly repeat are counted in a hash table.
  */
 final class RadixSort {
     private static final int FEW = 32;
     private static final int MOST_STRETCHES = 16;
+    private static final int MOST_MERGED_STRETCHES = 4;
 
     /** How often the keys must repeat on average for hashing to pay. */
     private static final int LEAST_REPEATS = 8;
@@ -43,11 +43,40 @@ final class RadixSort {
         for (int place = from + 1; place < until; place++) {
             differing |= keys[place] ^ keys[from];
         }
-        int passes = Math.ceilDiv(Long.bitCount(differing), size < 256 ? 7 : size < 2048 ? 9 : 12);
-        if (stretches <= MOST_STRETCHES && passes > 1) {
+        int mostDigitBits = size < 256 ? 6 : size < 2048 ? 8 : 11;
+        int top = Long.SIZE - Long.numberOfLeadingZeros(differing);
+        int bits = top - Long.numberOfTrailingZeros(differing);
+        if (stretches <= MOST_MERGED_STRETCHES) {
             mergeStretches(bounds, stretches);
-        } else if (passes <= 2 || !trySortByHashing(from, until)) {
-            sortByDigits(from, until, differing, Math.max(6, Math.ceilDiv(Long.bitCount(differing), passes)));
+            return;
+        }
+        int sortedBits = Math.min(bits, 2 * mostDigitBits);
+        int shift = top - sortedBits;
+        sortByDigit(keys, indexes, from, spareKeys, spareIndexes, 0, size, shift, sortedBits / 2);
+        sortByDigit(
+                spareKeys,
+                spareIndexes,
+                0,
+                keys,
+                indexes,
+                from,
+                size,
+                shift + sortedBits / 2,
+                sortedBits - sortedBits / 2);
+        if (sortedBits < bits) {
+            sortByLowBits(from, until, shift);
+        }
+    }
+
+    /** Once the highest bits are in order, most keys tie with few others. */
+    private void sortByLowBits(int from, int until, int lowBits) {
+        for (int start = from, end = from + 1; start < until; start = end++) {
+            while (end < until && (keys[end] ^ keys[start]) >>> lowBits == 0) {
+                end++;
+            }
+            if (end - start > 1) {
+                sort(start, end);
+            }
         }
     }
 
@@ -190,56 +219,31 @@ final class RadixSort {
         return groups;
     }
 
-    private boolean trySortByHashing(int from, int until) {
-        int count = group(from, until);
-        if (count < 0) {
-            return false;
-        }
-        var starts = new int[count];
-        for (int place = 0; place < until - from; place++) {
-            starts[spareIndexes[place]]++;
-        }
-        int[] groups = sortGroups(count);
-        for (int rank = 0, start = from; rank < count; rank++) {
-            int end = start + starts[groups[rank]];
-            Arrays.fill(keys, start, end, spareKeys[rank]);
-            starts[groups[rank]] = start;
-            start = end;
-        }
-        int[] before = Arrays.copyOfRange(indexes, from, until);
-        for (int place = 0; place < before.length; place++) {
-            indexes[starts[spareIndexes[place]]++] = before[place];
-        }
-        return true;
-    }
-
-    private void sortByDigits(int from, int until, long differing, int digitBits) {
-        var starts = new int[1 << digitBits];
-        for (long left = differing; left != 0; ) {
-            int shift = Long.numberOfTrailingZeros(left);
-            sortByDigit(from, until, shift, starts);
-            left &= ~((starts.length - 1L) << shift);
-        }
-    }
-
-    private void sortByDigit(int from, int until, int shift, int[] starts) {
+    private static void sortByDigit(
+            long[] keys,
+            int[] indexes,
+            int from,
+            long[] toKeys,
+            int[] toIndexes,
+            int to,
+            int size,
+            int shift,
+            int bits) {
+        var starts = new int[1 << bits];
         int mask = starts.length - 1;
-        Arrays.fill(starts, 0);
-        for (int place = from; place < until; place++) {
+        for (int place = from; place < from + size; place++) {
             starts[(int) ((keys[place] ^ Long.MIN_VALUE) >>> shift) & mask]++;
         }
-        for (int digit = 0, start = 0; digit <= mask; digit++) {
+        for (int digit = 0, start = to; digit <= mask; digit++) {
             int count = starts[digit];
             starts[digit] = start;
             start += count;
         }
-        for (int place = from; place < until; place++) {
+        for (int place = from; place < from + size; place++) {
             int target = starts[(int) ((keys[place] ^ Long.MIN_VALUE) >>> shift) & mask]++;
-            spareKeys[target] = keys[place];
-            spareIndexes[target] = indexes[place];
+            toKeys[target] = keys[place];
+            toIndexes[target] = indexes[place];
         }
-        System.arraycopy(spareKeys, 0, keys, from, until - from);
-        System.arraycopy(spareIndexes, 0, indexes, from, until - from);
     }
 
     private void insertionSort(int from, int until) {

@@ -1,39 +1,36 @@
 package dev.shunt.batch;
 
-import dev.shunt.value.ByteWriter;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Sorts rows by their positions without encoding most of them. The leading key columns are packed into one long for each
- * row, and sorted by radix. Rows that tie there are sorted by the next parts in the same way, and so on. A part that cannot be
- * packed is encoded, and sorted eight bytes at a time.
+ * Sorts rows by their positions without encoding most of them, and keeps equal ones in their order. The leading parts are packed into one
+ * long for each row, and sorted by radix. Then all rows that still tie are sorted by the next parts in the same way, and so on. Each round
+ * reads a column in one loop, so that its cache misses overlap. A part that cannot be packed is left to a {@link ByteSort}.
  */
 final class RowSorter {
     private static final int MOST_PACKED_BITS = 63;
 
-    /** So few rows are compared with each other. */
-    private static final int FEW = 6;
-
-    /** Rows that still tie after so many refinements are compared too, or very wide ones would recurse too deep. */
-    private static final int MOST_DEPTH = 100;
+    /** Fewer rows than this are not worth a dictionary. */
+    private static final int LEAST_ROWS_TO_RANK = 16;
 
     private final WeightedBatch rows;
     private final Vector[] valuesOfPart;
-    /** A part's longs, if it has those and no NULL. */
-    private final long[][] longsOfPart;
-
     private final List<RowOrder.Part> parts;
     private final int[] order;
-
-    /** Whether the row at a place in the order has the position of the one before it. */
-    private final boolean[] repeats;
-
     private final long[] keys;
     private final RadixSort radix;
+
+    /** The rows that agree in the parts so far. */
+    private Ties ties = new Ties();
+
+    /** How many more bits the keys of this round can take. */
+    private int free;
 
     /** The result, if it was found without sorting. */
     private Ranks counted;
@@ -43,22 +40,20 @@ final class RowSorter {
         parts = by.parts();
         valuesOfPart = by.valuesOfParts(parts.size(), rows);
         order = Vectors.newAscending(rows.size());
-        repeats = new boolean[rows.size()];
-        longsOfPart = new long[valuesOfPart.length][];
-        for (int part = 0; part < valuesOfPart.length; part++) {
-            if (valuesOfPart[part] instanceof Vector.Longs longs && longs.nulls() == null) {
-                longsOfPart[part] = longs.values();
-            }
-        }
         keys = new long[rows.size()];
         radix = new RadixSort(keys, order);
     }
 
     /** The ranks have no gaps. */
     static Ranks rank(WeightedBatch rows, RowOrder by) {
+        return sort(rows, by).ranks();
+    }
+
+    static RowSorter sort(WeightedBatch rows, RowOrder by) {
         var sorter = new RowSorter(rows, by);
-        sorter.sort(0, rows.size(), 0, 0);
-        return sorter.counted == null ? sorter.ranks() : sorter.counted;
+        sorter.ties.add(0, rows.size());
+        sorter.sortFrom(0);
+        return sorter;
     }
 
     /** The same for rows of which the ranks by the first {@code width} parts are known. Those may have gaps. */
@@ -70,17 +65,20 @@ final class RowSorter {
         }
         for (int rank = 1; rank < starts.length; rank++) {
             starts[rank] += starts[rank - 1];
+            sorter.ties.add(starts[rank - 1], starts[rank]);
         }
         for (int row = 0; row < rows.size(); row++) {
-            int rank = ranks.ofRow()[row];
-            sorter.keys[starts[rank]] = rank;
-            sorter.order[starts[rank]++] = row;
+            sorter.order[starts[ranks.ofRow()[row]]++] = row;
         }
-        sorter.sortTies(0, rows.size(), width, 0);
+        sorter.sortFrom(width);
         return sorter.ranks();
     }
 
-    private Ranks ranks() {
+    Ranks ranks() {
+        if (counted != null) {
+            return counted;
+        }
+        boolean[] repeats = repeats();
         var ranks = new int[order.length];
         int count = 0;
         for (int place = 0; place < order.length; place++) {
@@ -90,216 +88,193 @@ final class RowSorter {
         return new Ranks(ranks, count);
     }
 
-    /** Sorts some places, whose rows agree in the parts before {@code firstPart}. */
-    private void sort(int from, int until, int firstPart, int depth) {
-        if (until - from <= FEW || depth > MOST_DEPTH) {
-            sortByComparing(from, until, firstPart);
-            return;
+    /** The row at each place. Null if the ranks were found without sorting. */
+    int[] order() {
+        return counted == null ? order : null;
+    }
+
+    /** Whether the row at each place has the position of the one before it. */
+    boolean[] repeats() {
+        var repeats = new boolean[order.length];
+        for (int tie = 0; tie < ties.count(); tie++) {
+            Arrays.fill(repeats, ties.from(tie) + 1, ties.until(tie), true);
         }
-        int part = firstPart;
-        while (part < parts.size() && isConstant(from, until, part)) {
+        return repeats;
+    }
+
+    private void sortFrom(int firstPart) {
+        boolean untouched = firstPart == 0 && ties.count() == 1 && ties.rows() == order.length;
+        for (int part = nextDeciding(firstPart); part < parts.size(); part = nextDeciding(part), untouched = false) {
+            int first = part;
+            for (free = MOST_PACKED_BITS; part < parts.size() && tryPack(part); ) {
+                part = nextDeciding(part + 1);
+            }
+            if (part == first) {
+                ties = new ByteSort(rows, parts.get(part++), order, keys, radix).sort(ties);
+                continue;
+            }
+            counted = untouched && part == parts.size() ? radix.tryRank() : null;
+            if (counted != null) {
+                return;
+            }
+            var left = new Ties();
+            for (int tie = 0; tie < ties.count(); tie++) {
+                radix.sort(ties.from(tie), ties.until(tie));
+                left.addEqual(keys, ties.from(tie), ties.until(tie));
+            }
+            ties = left;
+        }
+    }
+
+    /** The first part from one on that may tell some tied rows apart. */
+    private int nextDeciding(int first) {
+        int part = ties.count() == 0 ? parts.size() : first;
+        while (part < parts.size() && (valuesOfPart[part] == null || isImplied(part) || isTied(part))) {
             part++;
         }
-        int packed = packParts(from, until, part);
-        if (packed == part && part < parts.size()) {
-            sortByBytes(from, until, part, depth);
-            return;
-        }
-        counted = depth == 0 && packed == parts.size() ? radix.tryRank() : null;
-        if (counted == null) {
-            radix.sort(from, until);
-            sortTies(from, until, packed, depth);
-        }
+        return part;
     }
 
-    private void sortTies(int from, int until, int part, int depth) {
-        if (part == parts.size()) {
-            for (int place = from + 1; place < until; place++) {
-                repeats[place] = keys[place] == keys[place - 1];
-            }
-            return;
-        }
-        for (int start = from, end = from + 1; start < until; start = end++) {
-            while (end < until && keys[end] == keys[start]) {
-                end++;
-            }
-            if (end - start > 1) {
-                sort(start, end, part, depth + 1);
+    /** Longs of one form, and texts, are written alike if they are equal as keys. */
+    private boolean isImplied(int part) {
+        if (valuesOfPart[part] instanceof Vector.Longs || valuesOfPart[part] instanceof Utf8Vector) {
+            for (int earlier = 0; earlier < part && parts.get(earlier) instanceof RowOrder.Key key; earlier++) {
+                if (key.column() == parts.get(part).column()) {
+                    return true;
+                }
             }
         }
+        return false;
     }
 
-    private boolean isConstant(int from, int until, int part) {
+    private boolean isTied(int part) {
         Vector values = valuesOfPart[part];
-        long[] longs = longsOfPart[part];
-        for (int place = until - 1; values != null && place > from; place--) {
-            if (longs != null
-                    ? longs[order[from]] != longs[order[place]]
-                    : !ValueOrder.equal(parts.get(part), values, order[from], order[place])) {
+        long[] longs = values instanceof Vector.Longs plain && plain.nulls() == null ? plain.values() : null;
+        for (int tie = 0; tie < ties.count(); tie++) {
+            if (longs == null
+                    ? !areEqual(part, ties.from(tie), ties.until(tie))
+                    : !areEqual(longs, ties.from(tie), ties.until(tie))) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns the first part that the keys do not stand for. */
-    private int packParts(int from, int until, int firstPart) {
-        Arrays.fill(keys, from, until, 0);
-        int free = MOST_PACKED_BITS;
-        for (int part = firstPart; part < parts.size(); part++) {
-            if (!(parts.get(part) instanceof RowOrder.Key key)) {
-                return part;
+    private boolean areEqual(long[] values, int from, int until) {
+        long first = values[order[from]];
+        for (int place = until - 1; place > from; place--) {
+            if (values[order[place]] != first) {
+                return false;
             }
-            Vector column = valuesOfPart[part];
-            boolean isLast = part + 1 == parts.size() || !(parts.get(part + 1) instanceof RowOrder.Key);
-            int bits = Vectors.longsOf(column) == null
-                    ? (until - from == order.length ? packRanks(column, key, free) : -1)
-                    : packLongs(Vectors.longsOf(column), key, isLast, from, until, free);
-            if (bits < 0) {
-                return part;
-            }
-            free -= bits;
         }
-        return parts.size();
+        return true;
     }
 
-    /** Appends a column to the keys, and returns the bits that it took, or -1 if it would take more than are free. */
-    private int packLongs(Vector.Longs column, RowOrder.Key key, boolean isLast, int from, int until, int free) {
-        long[] values = column.values();
-        long inverted = key.descending() ? -1 : 0;
-        boolean canStandAlone = free == MOST_PACKED_BITS && column.nulls() == null;
-        if (canStandAlone && isLast) {
-            return copyLongs(values, inverted, from, until);
-        }
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (int place = from; place < until; place++) {
-            if (!column.isNull(order[place])) {
-                least = Math.min(least, values[order[place]] ^ inverted);
-                greatest = Math.max(greatest, values[order[place]] ^ inverted);
+    private boolean areEqual(int part, int from, int until) {
+        for (int place = until - 1; place > from; place--) {
+            if (!ValueOrder.equal(parts.get(part), valuesOfPart[part], order[from], order[place])) {
+                return false;
             }
         }
-        if (greatest < least) {
-            return 0;
+        return true;
+    }
+
+    /** Appends a part to the keys of the tied rows, if it fits. */
+    private boolean tryPack(int index) {
+        RowOrder.Part part = parts.get(index);
+        Vector column = valuesOfPart[index];
+        Vector.Longs longs = Vectors.longsOf(column);
+        if (longs == null) {
+            return tryPackRanks(column, part);
+        }
+        if (part instanceof RowOrder.Key key) {
+            return free > 0 && tryPackLongs(longs, key);
+        }
+        return free == MOST_PACKED_BITS && column instanceof Vector.Longs && tryPackExactly(longs);
+    }
+
+    private boolean tryPackLongs(Vector.Longs column, RowOrder.Key key) {
+        long[] values = column.values();
+        long inverted = key.descending() ? -1 : 0;
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = 0; row < order.length; row++) {
+            long value = values[row] ^ inverted;
+            if ((value < least || value > greatest) && !column.isNull(row)) {
+                least = Math.min(least, value);
+                greatest = Math.max(greatest, value);
+            }
         }
         long nullCodes = column.nulls() == null ? 0 : 1;
         long lastCode = greatest - least + nullCodes;
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(lastCode | (greatest - least));
-        if (bits > free) {
-            return canStandAlone ? copyLongs(values, inverted, from, until) : -1;
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(lastCode | (greatest - least) | 1);
+        if (bits <= free) {
+            append(column, inverted, (key.nullsFirst() ? nullCodes : 0) - least, key.nullsFirst() ? 0 : lastCode, bits);
+            return true;
         }
-        long shift = (key.nullsFirst() ? nullCodes : 0) - least;
-        long nullCode = key.nullsFirst() ? 0 : lastCode;
-        for (int place = from; place < until; place++) {
-            int row = order[place];
-            keys[place] = keys[place] << bits | (column.isNull(row) ? nullCode : (values[row] ^ inverted) + shift);
+        boolean standsAlone = free == MOST_PACKED_BITS && column.nulls() == null;
+        if (standsAlone) {
+            append(column, inverted, 0, 0, MOST_PACKED_BITS);
         }
-        return bits;
+        return standsAlone;
     }
 
-    private int copyLongs(long[] values, long inverted, int from, int until) {
-        for (int place = from; place < until; place++) {
-            keys[place] = values[order[place]] ^ inverted;
+    private void append(Vector.Longs column, long inverted, long offset, long nullCode, int bits) {
+        long[] values = column.values();
+        long kept = free == MOST_PACKED_BITS ? 0 : -1;
+        for (int tie = 0; tie < ties.count(); tie++) {
+            for (int place = ties.from(tie), until = ties.until(tie); place < until; place++) {
+                int row = order[place];
+                keys[place] = (keys[place] & kept) << bits
+                        | (column.isNull(row) ? nullCode : (values[row] ^ inverted) + offset);
+            }
         }
-        return MOST_PACKED_BITS;
+        free -= bits;
     }
 
-    /** Likewise for all rows of a column whose values repeat. Only its distinct values are encoded. */
-    private int packRanks(Vector column, RowOrder.Key key, int free) {
-        if (free == 0 || !Vectors.repeats(column, order.length)) {
-            return -1;
+    private boolean tryPackExactly(Vector.Longs column) {
+        for (int tie = 0; tie < ties.count(); tie++) {
+            for (int place = ties.from(tie), until = ties.until(tie); place < until; place++) {
+                keys[place] = column.values()[order[place]];
+            }
         }
-        Vector.Coded distinct = Vectors.distinct(column, order.length);
-        int count = distinct.dictionary().length;
-        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(count - 1);
-        if (bits > free) {
-            return -1;
-        }
-        var values = new RowSorter(
-                new WeightedBatch(
-                        new Vector[] {new Vector.Coded(distinct.dictionary(), Vectors.ascending(count))}, null, count),
-                new RowOrder(List.of(new RowOrder.Key(0, key.descending(), key.nullsFirst()))));
-        if (count <= FEW) {
-            values.sortByComparing(0, count, 0);
-        } else {
-            values.sortByBytes(0, count, 0, 0);
-        }
-        int[] ranks = values.ranks().ofRow();
-        for (int place = 0; place < order.length; place++) {
-            keys[place] = keys[place] << bits | ranks[distinct.codes()[order[place]]];
-        }
-        return bits;
-    }
-
-    /**
-     * Sorts by a part's first eight bytes after those that all these rows share. No encoding is a prefix of another, so padding with
-     * zeros orders them right.
-     */
-    private void sortByBytes(int from, int until, int part, int depth) {
-        boolean whole = takeLeadingBytes(from, until, parts.get(part));
-        radix.sort(from, until);
-        sortTies(from, until, whole ? part + 1 : part, depth);
-    }
-
-    /** Returns whether the keys now hold all the rest of the part. Values may be huge, so only two are encoded at a time. */
-    private boolean takeLeadingBytes(int from, int until, RowOrder.Part part) {
-        var first = new ByteWriter();
-        var each = new ByteWriter();
-        part.write(rows, order[from], first);
-        var offsets = new int[until - from];
-        int shared = first.size();
-        int longest = 0;
-        for (int place = until - 1; place >= from; place--) {
-            each.reset();
-            part.write(rows, order[place], each);
-            int differs = Arrays.mismatch(first.array(), 0, shared, each.array(), 0, Math.min(shared, each.size()));
-            shared = differs < 0 ? shared : differs;
-            offsets[place - from] = shared;
-            keys[place] = Positions.leadingBytes(each.array(), shared, each.size());
-            longest = Math.max(longest, each.size());
-        }
-        // A row that was taken while more seemed shared has the first row's bytes in between.
-        long ofFirst = Positions.leadingBytes(first.array(), shared, first.size());
-        for (int place = from; place < until; place++) {
-            int late = Byte.SIZE * Math.min(Long.BYTES, offsets[place - from] - shared);
-            long word = late == Long.SIZE ? ofFirst : (ofFirst & ~(-1L >>> late)) | keys[place] >>> late;
-            keys[place] = word ^ Long.MIN_VALUE;
-        }
-        return longest <= shared + Long.BYTES;
-    }
-
-    private int compare(int firstPart, int first, int second) {
-        for (int part = firstPart; part < valuesOfPart.length; part++) {
-            Vector values = valuesOfPart[part];
-            long[] longs = longsOfPart[part];
-            if (longs != null
-                    ? longs[first] != longs[second]
-                    : values != null && !ValueOrder.isIdentical(values, first, second)) {
-                int result = ValueOrder.compare(parts.get(part), values, first, values, second);
-                if (result != 0) {
-                    return result;
+        for (int tie = 0; tie < ties.count(); tie++) {
+            for (int place = ties.from(tie), until = ties.until(tie); place < until; place++) {
+                keys[place] =
+                        column.isNull(order[place]) ? Long.MIN_VALUE : RowCodec.sortKey(column.form(), keys[place]);
+                if (keys[place] == RowCodec.NO_SORT_KEY) {
+                    return false;
                 }
             }
         }
-        return 0;
+        free = 0;
+        return true;
     }
 
-    private void sortByComparing(int from, int until, int part) {
-        if (until - from > FEW) {
-            int[] ties = Arrays.copyOfRange(order, from, until);
-            IntArrays.mergeSort(ties, (first, second) -> compare(part, first, second));
-            System.arraycopy(ties, 0, order, from, ties.length);
+    /** For a column whose values repeat. Only its distinct values are encoded. */
+    private boolean tryPackRanks(Vector column, RowOrder.Part part) {
+        if (free < Short.SIZE
+                || ties.rows() < Math.max(LEAST_ROWS_TO_RANK, order.length / 4)
+                || !Vectors.repeats(column, order.length)) {
+            return false;
         }
-        for (int next = from + 1; next < until; next++) {
-            int row = order[next];
-            int place = next;
-            int result = 1;
-            for (; place > from && (result = compare(part, order[place - 1], row)) > 0; place--) {
-                order[place] = order[place - 1];
-                repeats[place] = repeats[place - 1];
-            }
-            order[place] = row;
-            repeats[place] = result == 0;
+        Vectors.Distinct distinct = Vectors.distinctValues(column, order.length);
+        int bits = Integer.SIZE - Integer.numberOfLeadingZeros((distinct.count() - 1) | 1);
+        if (bits > free) {
+            return false;
         }
+        RowOrder own = new RowOrder(List.of(part)).ofKeys(1);
+        var values = new RowSorter(new WeightedBatch(new Vector[] {distinct.values()}, null, distinct.count()), own);
+        values.ties.add(0, distinct.count());
+        values.ties = new ByteSort(values.rows, own.parts().getFirst(), values.order, values.keys, values.radix)
+                .sort(values.ties);
+        int[] rankOfCode = values.ranks().ofRow();
+        int[] codes = distinct.codes();
+        var ranks = new long[order.length];
+        for (int row = 0; row < ranks.length; row++) {
+            ranks[row] = rankOfCode[codes[row]];
+        }
+        append(new Vector.Longs(LongForm.INTEGER, ranks, null), 0, 0, 0, bits);
+        return true;
     }
 }

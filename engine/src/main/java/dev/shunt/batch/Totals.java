@@ -105,19 +105,22 @@ public final class Totals {
         return sum(both.build(), 2 * size, new Ranks(targets, size));
     }
 
-    /** Sets the flag of each row whose amount is not zero. */
-    public static void flagNonZero(Vector amounts, boolean[] flags) {
+    /** Sets the flag of each row whose amount is not zero. Returns true only if all flags are then set. */
+    public static boolean flagNonZero(Vector amounts, boolean[] flags) {
         if (amounts instanceof Vector.Longs longs) {
             long[] values = longs.values();
+            boolean all = true;
             for (int row = 0; row < flags.length; row++) {
                 // The compiler tests an int without a branch, but not a long.
                 flags[row] |= (int) (values[row] | values[row] >>> Integer.SIZE) != 0;
+                all &= flags[row];
             }
-            return;
+            return all;
         }
         for (int row = 0; row < flags.length; row++) {
             flags[row] |= exact(amounts.get(row)).signum() != 0;
         }
+        return false;
     }
 
     /** Takes a Long, a BigDecimal or null. */

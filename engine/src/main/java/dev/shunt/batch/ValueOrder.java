@@ -20,11 +20,13 @@ final class ValueOrder {
                 && !other.isNull(rightRow)) {
             long first = one.values()[leftRow];
             long second = other.values()[rightRow];
-            int result = part instanceof RowOrder.Key key
-                    ? (key.descending() ? Long.compare(second, first) : Long.compare(first, second))
-                    : RowCodec.compare(one.form(), first, second);
-            if (result != RowCodec.UNDECIDED) {
-                return result;
+            if (part instanceof RowOrder.Key key) {
+                return key.descending() ? Long.compare(second, first) : Long.compare(first, second);
+            }
+            first = RowCodec.sortKey(one.form(), first);
+            second = RowCodec.sortKey(one.form(), second);
+            if (first != RowCodec.NO_SORT_KEY && second != RowCodec.NO_SORT_KEY) {
+                return Long.compare(first, second);
             }
         }
         if (part instanceof RowOrder.Key key) {

@@ -135,11 +135,51 @@ final class FoundRows {
         }
     }
 
-    /** By the first so many parts of their positions. */
-    Ranks rank(int width) {
-        RowOrder order = shape.order();
-        decodeMissing(order.columns(width)::get);
-        return order.rank(width, new WeightedBatch(decoded, null, size));
+    /** Decodes, in one pass over the blocks, all that adding them up will need. */
+    void decodeWithKeys(BitSet wanted) {
+        BitSet columns = shape.order().columns(leadingKeys());
+        columns.or(wanted);
+        var _ = decode(columns);
+    }
+
+    Vector column(int column) {
+        decodeMissing(each -> each == column);
+        return decoded[column];
+    }
+
+    /** The first row of the run that has this one, and the row after its last. */
+    int[] rowsOfRunAt(int row) {
+        int from = 0;
+        int until = 0;
+        int run = -1;
+        for (Piece piece : pieces) {
+            if (piece.run != run && until > row) {
+                break;
+            }
+            from = piece.run == run ? from : until;
+            run = piece.run;
+            until += piece.size();
+        }
+        return new int[] {from, until};
+    }
+
+    /** Sorts them, and adds them up. */
+    BatchShape.Combined sum(BitSet wanted) {
+        int width = leadingKeys();
+        var columns = (BitSet) wanted.clone();
+        columns.set(shape.width() - shape.totals(), shape.width());
+        decodeWithKeys(columns);
+        return sum(decode(columns), refine(shape.order().rank(width, new WeightedBatch(decoded, null, size)), width));
+    }
+
+    /** How many there are. They are cheap to sort by. */
+    private int leadingKeys() {
+        List<RowOrder.Part> parts = shape.order().parts();
+        int width = 0;
+        while (width < parts.size() && parts.get(width) instanceof RowOrder.Key) {
+            width++;
+        }
+        return width;
     }
 
     /** Adds up what {@link #decode} gave, by the ranks of the whole positions. */

@@ -1,7 +1,6 @@
 package dev.shunt.trace;
 
 import dev.shunt.batch.BatchCursor;
-import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
@@ -141,21 +140,11 @@ final class RangeCursor implements BatchCursor {
         }
         buffer.charge(found.bytes(columns));
         work.countRead(found.size());
-        WeightedBatch rows = found.decode(columns);
         if (found.areOfOneRun()) {
-            return rows;
+            return found.decode(columns);
         }
-        int width = mergeWidth(trace.shape());
-        return found.sum(rows, found.refine(found.rank(width), width)).rows();
-    }
-
-    /** The leading keys, which are cheap to sort by. */
-    private static int mergeWidth(BatchShape shape) {
-        List<RowOrder.Part> parts = shape.order().parts();
-        int width = 0;
-        while (width < parts.size() && parts.get(width) instanceof RowOrder.Key) {
-            width++;
-        }
-        return width;
+        found.decodeWithKeys(columns);
+        WeightedBatch spliced = Splice.trySum(trace.shape(), found, columns);
+        return spliced == null ? found.sum(columns).rows() : spliced;
     }
 }

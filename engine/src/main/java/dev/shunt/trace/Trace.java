@@ -67,7 +67,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
 
     /** Like {@link #lookup}, but each key's rows end with its {@code limit}-th of positive weight. It does not read the rest. */
     public KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
-        return new LookupCursor(this, keys, limit, columns, work);
+        return DenseLookup.orProbes(this, keys, limit, columns, work);
     }
 
     /** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */

@@ -191,6 +191,9 @@ final class LogicKernels {
     /** A result is evaluated only for the rows that take it, as its condition often guards against a costly failure. */
     static Kernel choice(KernelOperands o) {
         List<Lazy> arguments = Lazy.allOf(o);
+        if (o.count() == 3 && o.call().arguments().stream().skip(1).noneMatch(Expression.Call.class::isInstance)) {
+            return choiceOfValues(o.get(0), o.get(1), o.get(2));
+        }
         return batch -> {
             int size = batch.size();
             var places = new int[size];
@@ -214,6 +217,18 @@ final class LogicKernels {
                 }
             }
             return results.build().select(places, size);
+        };
+    }
+
+    /** Between two columns or constants, as in most aggregates with a FILTER. */
+    private static Kernel choiceOfValues(Kernel condition, Kernel ifTrue, Kernel otherwise) {
+        return batch -> {
+            long[] truths = Vectors.truths(condition.apply(batch), batch.size());
+            var chosen = new boolean[batch.size()];
+            for (int row = 0; row < chosen.length; row++) {
+                chosen[row] = (int) truths[row] != 0;
+            }
+            return pick(chosen, ifTrue.apply(batch), otherwise.apply(batch), chosen.length);
         };
     }
 
@@ -285,16 +300,53 @@ final class LogicKernels {
         return pick(replaced, next, best, size);
     }
 
+    private static Longs blend(boolean[] chosen, Longs ifChosen, Longs otherwise, int size) {
+        long[] ones = ifChosen.values();
+        long[] others = otherwise.values();
+        var values = new long[size];
+        for (int row = 0; row < size; row++) {
+            values[row] = others[row] ^ ((ones[row] ^ others[row]) & -(chosen[row] ? 1 : 0));
+        }
+        if (ifChosen.nulls() == null && otherwise.nulls() == null) {
+            return new Longs(ifChosen.form(), values, null);
+        }
+        var nulls = new boolean[size];
+        boolean[] ofOnes = ifChosen.nulls() == null ? nulls : ifChosen.nulls();
+        boolean[] ofOthers = otherwise.nulls() == null ? nulls : otherwise.nulls();
+        boolean any = false;
+        for (int row = 0; row < size; row++) {
+            boolean differs = ofOnes[row] ^ ofOthers[row];
+            differs &= chosen[row];
+            nulls[row] = ofOthers[row] ^ differs;
+            any |= nulls[row];
+        }
+        return new Longs(ifChosen.form(), values, any ? nulls : null);
+    }
+
     private static Vector pick(boolean[] chosen, Vector ifChosen, Vector otherwise, int size) {
-        var places = new int[size];
         int count = 0;
         for (int row = 0; row < size; row++) {
-            int one = chosen[row] ? 1 : 0;
-            places[row] = row + one * size;
-            count += one;
+            count += chosen[row] ? 1 : 0;
         }
         if (count == 0 || count == size) {
             return count == 0 ? otherwise : ifChosen;
+        }
+        if (ifChosen instanceof Longs one && otherwise instanceof Longs other && one.form() == other.form()) {
+            return blend(chosen, one, other, size);
+        }
+        if (Vectors.isAllNull(ifChosen, size)) {
+            return Vectors.nullWhere(chosen, otherwise, size);
+        }
+        if (Vectors.isAllNull(otherwise, size)) {
+            var others = new boolean[size];
+            for (int row = 0; row < size; row++) {
+                others[row] = !chosen[row];
+            }
+            return Vectors.nullWhere(others, ifChosen, size);
+        }
+        var places = new int[size];
+        for (int row = 0; row < size; row++) {
+            places[row] = row + (chosen[row] ? 1 : 0) * size;
         }
         return Vectors.concatenate(new Vector[] {otherwise, ifChosen}, new int[] {size, size})
                 .select(places, size);

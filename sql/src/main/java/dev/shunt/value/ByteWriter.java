@@ -84,19 +84,13 @@ public final class ByteWriter {
         writeVarLong((value << 1) ^ (value >> 63));
     }
 
-    /** Compares the bytes that {@link #writeSignedVarLong} would write. */
-    static int compareSignedVarLongs(long left, long right) {
-        long one = (left << 1) ^ (left >> 63);
-        long other = (right << 1) ^ (right >> 63);
-        while (one != other && firstByte(one) == firstByte(other)) {
-            one >>>= 7;
-            other >>>= 7;
-        }
-        return firstByte(one) - firstByte(other);
-    }
-
-    private static int firstByte(long varLong) {
-        return ((int) varLong & 0x7F) | (varLong >>> 7 == 0 ? 0 : 0x80);
+    /** The bytes that {@link #writeSignedVarLong} would write for a long of up to 56 bits, from the most significant one on. */
+    static long wordOfSignedVarLong(long value) {
+        long word = (value << 1) ^ (value >> 63);
+        word = (word & 0xFFFFFFFL) | (word >>> 28) << 32;
+        word = (word & 0x00003FFF00003FFFL) | (word & 0x0FFFC0000FFFC000L) << 2;
+        word = (word & 0x007F007F007F007FL) | (word & 0x3F803F803F803F80L) << 1;
+        return Long.reverseBytes(word | (0x8080808080808080L & (-1L >>> Long.numberOfLeadingZeros(word | 1))));
     }
 
     /** Writes the bytes alone, without their length. */

@@ -13,6 +13,9 @@ public final class RowCodec {
     /** See {@link #compareAscii}. */
     public static final int UNDECIDED = Integer.MIN_VALUE;
 
+    /** See {@link #sortKey}. */
+    public static final long NO_SORT_KEY = Long.MIN_VALUE + 1;
+
     private static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;
@@ -187,15 +190,20 @@ public final class RowCodec {
         return length < 0 ? UNDECIDED : length - text.length();
     }
 
-    /** Compares the bytes that would be written for two longs. Gives {@link #UNDECIDED} unless they are integers or compact numerics. */
-    public static int compare(LongForm form, long left, long right) {
-        if (form == LongForm.INTEGER) {
-            int byTag = tagOf(left) - tagOf(right);
-            return byTag != 0 ? byTag : ByteWriter.compareSignedVarLongs(left, right);
+    /**
+     * A long that is ordered as the bytes that would be written for a value, and is above {@link Long#MIN_VALUE}, which stands for NULL.
+     * Doubles, instants and longs of over 56 bits have {@link #NO_SORT_KEY}.
+     */
+    public static long sortKey(LongForm form, long bits) {
+        if (bits != bits << Byte.SIZE >> Byte.SIZE || form == LongForm.DOUBLE || form == LongForm.INSTANT) {
+            return NO_SORT_KEY;
         }
-        return isCompact(form, left) && isCompact(form, right)
-                ? ByteWriter.compareSignedVarLongs(left, right)
-                : UNDECIDED;
+        if (form == LongForm.INTEGER) {
+            return Long.MIN_VALUE
+                    + (tagOf(bits) == INTEGER ? ByteWriter.wordOfSignedVarLong(bits) : bits - (TAGS - SMALL_INTEGER));
+        }
+        boolean fixed = form == LongForm.TIMESTAMP || form == LongForm.BOOLEAN;
+        return NO_SORT_KEY + 1 + (fixed ? bits << Byte.SIZE : ByteWriter.wordOfSignedVarLong(bits));
     }
 
     private static boolean isCompact(LongForm form, long bits) {

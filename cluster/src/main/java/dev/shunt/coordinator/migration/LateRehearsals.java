@@ -43,8 +43,7 @@ public final class LateRehearsals {
 
     /** For a plan that has yet to be estimated and logged. Safe from any thread. */
     void startAhead(GraphVersion live, Plan plan) {
-        headStart.set(Optional.of(
-                new HeadStart(plan, term.inBackground(() -> judge(live, plan)))));
+        headStart.set(Optional.of(new HeadStart(plan, term.inBackground(() -> judge(live, plan)))));
     }
 
     /** The views that its rehearsal did not compare. Empty until it has passed one. */
@@ -77,8 +76,7 @@ public final class LateRehearsals {
                         .getAndSet(Optional.empty())
                         .filter(started -> started.plan.equals(running.plan()))
                         .map(HeadStart::verdict)
-                        .orElseGet(() -> term.inBackground(
-                                () -> judge(journal.live(), rebased(running, journal)))),
+                        .orElseGet(() -> term.inBackground(() -> judge(journal.live(), rebased(running, journal)))),
                 verdict -> {
                     verdicts.put(plan, verdict);
                     underWay.remove(plan);

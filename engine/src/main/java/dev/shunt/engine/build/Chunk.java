@@ -2,10 +2,10 @@ package dev.shunt.engine.build;
 
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.PackedColumns;
+import dev.shunt.value.vector.SortedColumns;
 import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
-import java.util.function.Supplier;
 
 /**
  * Rows of one part that have come to one shard, and wait to be sorted. They are packed only if another node sent them.
@@ -14,14 +14,14 @@ import java.util.function.Supplier;
  * @param bytes what it takes of the heap now
  * @param unpackedBytes and what it will take in the sort
  */
-record Chunk(long piece, int size, long bytes, long unpackedBytes, Supplier<WeightedBatch> rows) {
+record Chunk(long piece, int size, long bytes, long unpackedBytes, SortedColumns rows) {
     /** Packed text is smaller than its strings by about this factor. */
     private static final int PACKING = 3;
 
     static Chunk local(long piece, WeightedBatch rows) {
         WeightedBatch own = standingAlone(rows);
         long bytes = own.heapBytes();
-        return new Chunk(piece, own.size(), bytes, bytes, () -> own);
+        return new Chunk(piece, own.size(), bytes, bytes, own);
     }
 
     /** A selection of rows shares the dictionaries of all that it was taken from, and would keep their values alive uncounted. */
@@ -45,6 +45,10 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, Supplier<Weig
     static Chunk packed(byte[] bytes) {
         var block = new PackedColumns(bytes);
         long unpacked = Math.max((long) Long.BYTES * block.rows() * block.width(), (long) PACKING * bytes.length);
-        return new Chunk(0, block.rows(), bytes.length, unpacked, () -> WeightedBatch.unpack(block, 0, block.rows()));
+        return new Chunk(0, block.rows(), bytes.length, unpacked, block);
+    }
+
+    WeightedBatch unpack() {
+        return rows instanceof PackedColumns block ? WeightedBatch.unpack(block, 0, size) : (WeightedBatch) rows;
     }
 }

@@ -9,6 +9,7 @@ import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -33,22 +34,24 @@ record GroupInput(StoreInput input, PartShape shape, int keyWidth) implements Ba
             Batch rows, long[] weights, List<VectorEvaluator> columns, List<VectorEvaluator> amounts) {
         var values = new Vector[amounts.size()];
         var adds = new boolean[rows.size()];
+        boolean allAdd = false;
         for (int column = 0; column < values.length; column++) {
             if (amounts.get(column) == null) {
                 values[column] = Totals.ZEROS;
             } else if (shape.rows().totals() > 0) {
                 values[column] = Totals.weighted(amounts.get(column).evaluate(rows), weights, rows.size());
-                Totals.flagNonZero(values[column], adds);
+                allAdd = allAdd || Totals.flagNonZero(values[column], adds);
             } else {
                 values[column] = amounts.get(column).evaluate(rows);
-                for (int row = 0; row < adds.length; row++) {
+                allAdd = values[column] instanceof Vector.Longs longs && longs.nulls() == null;
+                for (int row = 0; !allAdd && row < adds.length; row++) {
                     adds[row] = !values[column].isNull(row);
                 }
             }
         }
-        var adding = new int[adds.length];
-        int count = 0;
-        for (int row = 0; row < adds.length; row++) {
+        int[] adding = allAdd ? Vectors.ascending(adds.length) : new int[adds.length];
+        int count = allAdd ? adds.length : 0;
+        for (int row = count; row < adds.length; row++) {
             adding[count] = row;
             count += adds[row] ? 1 : 0;
         }

@@ -1,6 +1,7 @@
 package dev.shunt.operator.join;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.KeyMerge;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;

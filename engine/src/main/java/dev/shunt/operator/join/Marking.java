@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.KeyHashes;
+import dev.shunt.batch.KeyMerge;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;

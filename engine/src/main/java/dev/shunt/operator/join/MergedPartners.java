@@ -1,5 +1,6 @@
 package dev.shunt.operator.join;
 
+import dev.shunt.batch.KeyMerge;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.Positions;

@@ -1,5 +1,8 @@
 package dev.shunt.operator.join;
 
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Expression;
@@ -40,7 +43,16 @@ public final class ReferrersOperator implements StoreOperator {
 
     @Override
     public List<BatchInput> inputs(StoreInput input) {
-        PartShape part = index.partOfWidth(input.flow().columns().size() + 1);
+        // All columns are keys, so that a scan's facts, which come in their own order, are in order under each key.
+        int width = input.flow().columns().size() + 1;
+        var part = new PartShape(
+                new BatchShape(
+                        RowOrder.byKey(width),
+                        width,
+                        store.partitionWidth(),
+                        new Combine.AddWeights(),
+                        store.keyWidth()),
+                List.of());
         return List.of(new RowInput(input, part, List.of(Expression.FALSE)));
     }
 

@@ -108,10 +108,10 @@ public final class ColumnPacker {
             out.writeByte(PackedColumns.COMMON);
             packCodes(commonCodes[column], from, until, out);
         } else if (repeats[column] && vector instanceof Utf8Vector texts) {
-            Utf8Vector.Distinct distinct = texts.distinct(from, until);
+            Vectors.Distinct distinct = texts.distinct(from, until);
             out.writeByte(PackedColumns.DICTIONARY);
             packCodes(distinct.codes(), 0, until - from, out);
-            packValues(distinct.texts(), 0, distinct.count(), out);
+            packValues(distinct.values(), 0, distinct.count(), out);
         } else if (repeats[column] && vector instanceof Vector.Coded coded) {
             var dictionary = new Dictionary();
             out.writeByte(PackedColumns.DICTIONARY);

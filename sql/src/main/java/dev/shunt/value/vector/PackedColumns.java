@@ -292,7 +292,9 @@ public final class PackedColumns implements SortedColumns {
                 into.add(value);
                 continue;
             }
-            int added = into.dictionary().append(value);
+            int added = known != null && known.length <= Utf8Vector.FEW_VALUES
+                    ? into.dictionary().codeOf(value)
+                    : into.dictionary().append(value);
             into.codes()[into.advance(1)] = added;
             if (known != null) {
                 known[code] = added + 1;

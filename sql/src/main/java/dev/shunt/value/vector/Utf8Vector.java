@@ -3,9 +3,12 @@ package dev.shunt.value.vector;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * Short texts that seldom repeat, as they were stored or sent. They are sorted, compared and packed again without a string being made.
@@ -23,12 +26,7 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     static final long NULL = Long.MIN_VALUE;
 
-    /** Each text once, and for each of some rows its place among them. */
-    record Distinct(Utf8Vector texts, int[] codes) {
-        int count() {
-            return texts.spans.length;
-        }
-    }
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     static long span(int start, int length) {
         return (long) start << Integer.SIZE | length;
@@ -96,7 +94,55 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** NULL equals NULL. */
     public boolean isEqual(int row, Utf8Vector other, int otherRow) {
-        return length(row) == other.length(otherRow) && compare(bytes, spans[row], other, otherRow) == 0;
+        int length = length(row);
+        if (length != other.length(otherRow) || length == 0) {
+            return length == other.length(otherRow) && isNull(row) == other.isNull(otherRow);
+        }
+        return sharedBytes(start(row), other, other.start(otherRow), length) == length;
+    }
+
+    /** Of at most so many. */
+    private int sharedBytes(int start, Utf8Vector other, int otherStart, int most) {
+        for (int at = 0; at < most; at += Long.BYTES) {
+            long differences = word(start + at) ^ other.word(otherStart + at);
+            if (differences != 0) {
+                return Math.min(most, at + Long.numberOfLeadingZeros(differences) / Byte.SIZE);
+            }
+        }
+        return most;
+    }
+
+    /** The eight bytes from one on. Any beyond its text mean nothing. */
+    private long word(int at) {
+        return at <= bytes.length - Long.BYTES ? (long) LONG.get(bytes, at) : lastWord(at);
+    }
+
+    private long lastWord(int at) {
+        return (long) LONG.get(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
+    }
+
+    /**
+     * Gives the rows at some places keys that are in {@link KeyOrder}: seven bytes after those that they all share, and how many are left.
+     * Returns whether only equal texts have equal keys.
+     */
+    public boolean takeSortKeys(int[] rows, int from, int until, long[] keys) {
+        int shared = MOST_TEXT_BYTES;
+        int first = -1;
+        for (int place = from; place < until && shared > 0; place++) {
+            if (!isNull(rows[place])) {
+                first = first < 0 ? start(rows[place]) : first;
+                shared = sharedBytes(first, this, start(rows[place]), Math.min(shared, length(rows[place])));
+            }
+        }
+        boolean whole = true;
+        for (int place = from; place < until; place++) {
+            int row = rows[place];
+            int left = Math.min(length(row) - shared, Long.BYTES);
+            whole &= left < Long.BYTES;
+            long taken = ~(-1L >>> (Byte.SIZE * Math.min(left, Long.BYTES - 1)));
+            keys[place] = isNull(row) ? Long.MAX_VALUE : ((word(start(row) + shared) & taken) | left) ^ Long.MIN_VALUE;
+        }
+        return whole;
     }
 
     /** In {@link KeyOrder}. */
@@ -118,34 +164,56 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         return distinct(0, Math.min(size, Dictionary.SAMPLED_ROWS)).count();
     }
 
-    Distinct distinct(int from, int until) {
-        int[] codes = hashes(from, until);
-        var table = new int[4 * Integer.highestOneBit(codes.length)];
-        var firsts = new int[codes.length];
+    /** Its table grows with the distinct texts, so that it stays in the cache while they are few. */
+    Vectors.Distinct distinct(int from, int until) {
+        var codes = new int[until - from];
+        for (int row = from; row < until; row++) {
+            codes[row - from] = hash(row);
+        }
+        var table = new int[Math.min(1 << 12, 4 * Integer.highestOneBit(codes.length | 1))];
+        var firsts = new int[table.length / 2];
+        var hashes = new int[firsts.length];
         int count = 0;
         for (int row = from; row < until; row++) {
-            int slot = codes[row - from] & (table.length - 1);
-            while (table[slot] != 0 && !isEqual(row, this, firsts[table[slot] - 1])) {
+            int hash = codes[row - from];
+            int slot = hash & (table.length - 1);
+            while (table[slot] != 0
+                    && !(hashes[table[slot] - 1] == hash && isEqual(row, this, firsts[table[slot] - 1]))) {
                 slot = (slot + 1) & (table.length - 1);
             }
             if (table[slot] == 0) {
+                hashes[count] = hash;
                 firsts[count++] = row;
                 table[slot] = count;
             }
             codes[row - from] = table[slot] - 1;
+            if (count == firsts.length) {
+                firsts = Arrays.copyOf(firsts, 4 * count);
+                hashes = Arrays.copyOf(hashes, 4 * count);
+                table = tableOf(hashes, count);
+            }
         }
-        return new Distinct(select(firsts, count), codes);
+        return new Vectors.Distinct(select(firsts, count), count, codes);
     }
 
-    private int[] hashes(int from, int until) {
-        var hashes = new int[until - from];
-        var crc = new CRC32C();
-        for (int row = from; row < until; row++) {
-            crc.reset();
-            crc.update(bytes, start(row), length(row));
-            hashes[row - from] = Integer.reverseBytes((int) crc.getValue() * Dictionary.GOLDEN_RATIO);
+    private static int[] tableOf(int[] hashes, int count) {
+        var table = new int[2 * hashes.length];
+        for (int code = 0; code < count; code++) {
+            int slot = hashes[code] & (table.length - 1);
+            while (table[slot] != 0) {
+                slot = (slot + 1) & (table.length - 1);
+            }
+            table[slot] = code + 1;
         }
-        return hashes;
+        return table;
+    }
+
+    private int hash(int row) {
+        long hash = length(row);
+        for (int at = start(row), left = length(row); left > 0; at += Long.BYTES, left -= Long.BYTES) {
+            hash = HashCommon.mix(hash ^ word(at) >>> (Byte.SIZE * Math.max(0, Long.BYTES - left)));
+        }
+        return (int) HashCommon.mix(hash);
     }
 
     /** With a string for each row. */
@@ -159,7 +227,8 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** With a string for each distinct text. */
     Coded decodeDistinct(int size) {
-        Distinct distinct = distinct(0, size);
-        return new Coded(distinct.texts.decode(distinct.count()).dictionary(), distinct.codes);
+        Vectors.Distinct distinct = distinct(0, size);
+        return new Coded(
+                ((Utf8Vector) distinct.values()).decode(distinct.count()).dictionary(), distinct.codes());
     }
 }

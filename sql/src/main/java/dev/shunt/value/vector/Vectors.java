@@ -203,6 +203,9 @@ public final class Vectors {
     }
 
     public static boolean isAllNull(Vector vector, int size) {
+        if (vector instanceof Vector.Coded coded && coded.dictionary().length == 1 && coded.dictionary()[0] == null) {
+            return true;
+        }
         for (int row = 0; row < size; row++) {
             if (!vector.isNull(row)) {
                 return false;
@@ -226,6 +229,20 @@ public final class Vectors {
         var dictionary = new Dictionary();
         int[] codes = dictionary.codesOf((Vector.Coded) vector, 0, size);
         return new Vector.Coded(dictionary.values(), codes);
+    }
+
+    /** Some values, and for each of some rows its place among them. */
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+    public record Distinct(Vector values, int count, int[] codes) {}
+
+    /** Like {@link #distinct}, but texts in bytes are not decoded. */
+    public static Distinct distinctValues(Vector vector, int size) {
+        if (vector instanceof Utf8Vector texts) {
+            return texts.distinct(0, size);
+        }
+        Vector.Coded coded = distinct(vector, size);
+        int count = coded.dictionary().length;
+        return new Distinct(new Vector.Coded(coded.dictionary(), ascending(count)), count, coded.codes());
     }
 
     /** The same values, with any texts as strings. */
