@@ -5,6 +5,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.KeyHash;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -73,7 +74,9 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
         var columns = new Vector[width];
         for (int column = 0; column < width; column++) {
             VectorBuilder values = newColumn(column, size);
-            values.expect(sample.columns()[column]);
+            for (WeightedBatch piece : pieces) {
+                values.expect(2 * piece.size() > sample.size() ? piece.columns()[column] : null);
+            }
             columns[column] = concatenate(pieces, column, values);
         }
         var weights = new long[size];
@@ -233,14 +236,13 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
             Arrays.fill(shards, shardsOf(new WeightedBatch(rows.columns(), rows.weights(), 1), shardCount)[0]);
             return shards;
         }
-        var hashes = new long[shards.length];
-        Arrays.fill(hashes, KeyHash.START);
+        long[] hashes = hashesOfFirstPart(rows);
         boolean inTwoSteps = spread > 0 && partitionWidth > 1;
-        for (int part = 0; part < partitionWidth; part++) {
+        if (inTwoSteps) {
+            advance(shards, hashes, shardCount, shardCount);
+        }
+        for (int part = 1; part < partitionWidth; part++) {
             addToHashes(order.parts().get(part), rows, hashes);
-            if (part == 0 && inTwoSteps) {
-                advance(shards, hashes, shardCount, shardCount);
-            }
         }
         advance(shards, hashes, inTwoSteps ? Math.min(spread, shardCount) : shardCount, shardCount);
         return shards;
@@ -252,6 +254,33 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
             int shard = shards[row] + KeyHash.shardOf(KeyHash.finish(hashes[row]), steps);
             shards[row] = shard < shardCount ? shard : shard - shardCount;
         }
+    }
+
+    /** The hash takes a step for each byte, so a text that repeats is hashed once. */
+    private long[] hashesOfFirstPart(WeightedBatch rows) {
+        var hashes = new long[rows.size()];
+        Arrays.fill(hashes, KeyHash.START);
+        if (partitionWidth == 0) {
+            return hashes;
+        }
+        Vector values = order.valuesOfParts(1, rows)[0];
+        if (rows.size() <= Vector.MOST_ROWS
+                || values == null
+                || Vectors.longsOf(values) != null
+                || !Vectors.repeats(values, rows.size())) {
+            addToHashes(order.parts().getFirst(), rows, hashes);
+            return hashes;
+        }
+        Vectors.Distinct distinct = Vectors.distinctValues(values, rows.size());
+        long[] ofCode = Arrays.copyOf(hashes, distinct.count());
+        addToHashes(
+                order.ofKeys(1).parts().getFirst(),
+                new WeightedBatch(new Vector[] {distinct.values()}, null, ofCode.length),
+                ofCode);
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = ofCode[distinct.codes()[row]];
+        }
+        return hashes;
     }
 
     /** Whether all rows are spread by the same long, as those that stay at their home are. */

@@ -32,8 +32,10 @@ public final class KeyHashes {
     private static void add(Vector column, long[] hashes) {
         Vector.Longs longs = Vectors.longsOf(column);
         if (longs == null) {
+            long bits = 0;
             for (int row = 0; row < hashes.length; row++) {
-                hashes[row] = mix(hashes[row], bitsOf(column.get(row)));
+                bits = row > 0 && ValueOrder.isIdentical(column, row - 1, row) ? bits : bitsOf(column.get(row));
+                hashes[row] = mix(hashes[row], bits);
             }
             return;
         }

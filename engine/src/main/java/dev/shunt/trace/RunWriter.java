@@ -7,6 +7,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.vector.ColumnPacker;
+import dev.shunt.value.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,9 +62,14 @@ public final class RunWriter {
     }
 
     public void add(WeightedBatch batch) {
-        if (batch.size() == 0) {
-            return;
+        // In slices, so that each stays in the processor's cache while it is hashed and packed.
+        int slices = Math.max(1, batch.size() / Vector.MOST_ROWS);
+        for (long slice = 0; slice < slices && batch.size() > 0; slice++) {
+            addSlice(batch.slice((int) (slice * batch.size() / slices), (int) ((slice + 1) * batch.size() / slices)));
         }
+    }
+
+    private void addSlice(WeightedBatch batch) {
         waiting.add(batch);
         waitingRows += batch.size();
         waitingBytes += batch.heapBytes();
@@ -74,8 +80,8 @@ public final class RunWriter {
 
     private void writeWaiting() {
         WeightedBatch batch = shape.concatenate(waiting);
-        long[] ofRow = KeyHashes.of(shape.order(), shape.keyWidth(), batch);
         packer.load(batch.withWeights(shape.width()), batch.size());
+        long[] ofRow = KeyHashes.of(shape.order(), shape.keyWidth(), batch);
         int most = Math.clamp((long) MOST_BLOCK_HEAP_BYTES * waitingRows / waitingBytes, 1, sizes.blockRows());
         for (int from = 0; from < batch.size(); ) {
             int left = batch.size() - from;

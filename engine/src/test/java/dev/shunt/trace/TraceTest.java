@@ -191,13 +191,21 @@ class TraceTest {
             Trace trace = BytesRun.packed(good);
             ((BytesRun) trace.runs().getFirst()).bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
 
-            assertThatThrownBy(trace.lookup(ids(0, 30), Batches.allColumns(), work)::toList)
+            assertThatThrownBy(
+                            new LookupCursor(trace, ids(0, 30), LookupCursor.NO_LIMIT, Batches.allColumns(), work)
+                                    ::toList)
                     .isInstanceOf(WorkFailure.DamagedFile.class);
             try {
                 assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), work)))
                         .isEqualTo(expected);
             } catch (WorkFailure.DamagedFile _) {
                 // A scan reads all but the filters.
+            }
+            try {
+                assertThat(Batches.rows(trace.lookup(ids(0, 30), Batches.allColumns(), work)))
+                        .isEqualTo(expected);
+            } catch (WorkFailure.DamagedFile _) {
+                // So does a lookup of dense keys.
             }
         }
     }

@@ -218,8 +218,8 @@ public enum Function {
     /** {@code substring(text FROM pattern)} */
     SUBSTRING_BY_PATTERN(PatternFunctions.plain(unnamed(), "text", (pattern, text) -> pattern.extract(text, true))
             .givesNulls()),
-    UPPER(TextFunctions.unary(Texts::upper)),
-    LOWER(TextFunctions.unary(Texts::lower)),
+    UPPER(TextFunctions.otherCase(Texts::upper, 'a')),
+    LOWER(TextFunctions.otherCase(Texts::lower, 'A')),
     INITCAP(TextFunctions.unary(Texts::capitalize)),
     LENGTH(function("char_length", "character_length")
             .takes("text -> int")

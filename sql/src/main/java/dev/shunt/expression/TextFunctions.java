@@ -11,6 +11,8 @@ import dev.shunt.value.Type.Kind;
 import dev.shunt.value.TypeDescriptor;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.Values;
+import dev.shunt.value.vector.Utf8Vector;
+import dev.shunt.value.vector.Vectors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,17 @@ final class TextFunctions {
 
     static FunctionDescriptor unary(Operands.Unary<String> operation) {
         return function().takes("text -> text").by(o -> o.unary(operation)).neverFails();
+    }
+
+    /** @param firstLetter of the case that is changed */
+    static FunctionDescriptor otherCase(Operands.Unary<String> operation, char firstLetter) {
+        return unary(operation).inBatches(o -> {
+            Kernel text = o.get(0);
+            return batch -> text.apply(batch) instanceof Utf8Vector all
+                            && Vectors.trimmed(all, batch.size()) instanceof Utf8Vector own
+                    ? own.withOtherCase(firstLetter)
+                    : null;
+        });
     }
 
     static FunctionDescriptor padding(Operands.Ternary<String, Long, String> pad) {

@@ -265,6 +265,10 @@ public final class RowCodec {
         out.writeBytes(bytes, from, length);
     }
 
+    public static boolean isNull(byte[] bytes, int start) {
+        return bytes[start] == NULL;
+    }
+
     /** Where the bytes of the text that starts here begin, or -1 if the value is no text. */
     public static int startOfUtf8(byte[] bytes, int start) {
         if (bytes[start] != TEXT) {

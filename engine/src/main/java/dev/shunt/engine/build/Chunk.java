@@ -38,6 +38,7 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, SortedColumns
             } else if (columns[column] instanceof Utf8Vector texts) {
                 columns[column] = Vectors.trimmed(texts, rows.size());
             }
+            columns[column] = Vectors.encodedIfMany(columns[column], rows.size());
         }
         return new WeightedBatch(columns, rows.weights(), rows.size());
     }

@@ -1,12 +1,20 @@
 package dev.shunt.expression.vector;
 
+import static dev.shunt.expression.Function.COALESCE;
+import static dev.shunt.expression.Function.IS_NULL;
+import static dev.shunt.expression.Function.LOWER;
+import static dev.shunt.expression.Function.NOT;
+import static dev.shunt.expression.Function.UPPER;
+
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Kernel;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -20,6 +28,9 @@ import java.util.function.Supplier;
  * Views are inlined into their readers, so one price formula may well appear twenty times.
  */
 public final class VectorCompiler {
+    /** Their kernels take texts as bytes. */
+    private static final Set<dev.shunt.expression.Function> OF_BYTES = EnumSet.of(LOWER, UPPER, COALESCE, IS_NULL, NOT);
+
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
     /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */
     private final IdentityHashMap<Expression, VectorEvaluator> met = new IdentityHashMap<>();
@@ -64,7 +75,18 @@ public final class VectorCompiler {
             return _ -> constant;
         }
         if (RowByRow.isBestTakenWhole(call)) {
-            return remembered(RowByRow.whole(call, meter)::evaluate, isOnlyLogic(call));
+            VectorEvaluator whole = RowByRow.whole(call, meter);
+            if (!needsNoStrings(call)) {
+                return remembered(whole::evaluate, isOnlyLogic(call));
+            }
+            Kernel ofBytes = Kernel.of(call, new OperandCompiler());
+            int column = Expressions.columns(call).nextSetBit(0);
+            return remembered(
+                    batch -> {
+                        Vector result = batch.column(column) instanceof Utf8Vector ? ofBytes.apply(batch) : null;
+                        return result == null ? whole.evaluate(batch) : result;
+                    },
+                    isOnlyLogic(call));
         }
         var operands = new OperandCompiler();
         Kernel kernel = Kernel.of(call, operands);
@@ -86,6 +108,12 @@ public final class VectorCompiler {
             dear.add(evaluator);
         }
         return evaluator;
+    }
+
+    private static boolean needsNoStrings(Expression part) {
+        return !(part instanceof Call call)
+                || (OF_BYTES.contains(call.function())
+                        && call.arguments().stream().allMatch(VectorCompiler::needsNoStrings));
     }
 
     private static boolean isOnlyLogic(Expression part) {

@@ -14,6 +14,9 @@ public final class ColumnPacker {
     private Vector[] columns;
     private long[] scratch = {};
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private int prefetched;
+
     ColumnPacker(int width, boolean sharing) {
         common = sharing ? new CommonValues[width] : null;
         commonCodes = new int[width][];
@@ -36,6 +39,7 @@ public final class ColumnPacker {
         for (int column = 0; column < vectors.length; column++) {
             if (Vectors.longsOf(vectors[column]) == null) {
                 if (common != null) {
+                    prefetch(vectors[column], rows);
                     common[column] = common[column] == null ? new CommonValues() : common[column];
                     commonCodes[column] = common[column].encode(vectors[column], rows);
                 }
@@ -134,23 +138,19 @@ public final class ColumnPacker {
         PackedIntegers.write(scratch, 0, until - from, out);
     }
 
-    /** After a sort, neighbouring rows' texts lie far apart. In this short loop their cache misses overlap. */
-    private void prefetch(Vector vector, int from, int until) {
+    /** After a sort, neighbouring rows' texts lie far apart. */
+    private void prefetch(Vector vector, int rows) {
         if (vector instanceof Utf8Vector texts) {
-            for (int row = from; row < until; row++) {
-                int start = texts.start(row);
-                int length = texts.length(row);
-                scratch[row - from] = length == 0 ? 0 : texts.bytes()[start] ^ texts.bytes()[start + length - 1];
+            prefetched += texts.prefetch(rows);
+        } else if (((Vector.Coded) vector).dictionary().length > rows) {
+            for (int row = 0; row < rows; row++) {
+                prefetched += vector.get(row) instanceof String text && !text.isEmpty() ? text.charAt(0) : 0;
             }
-            return;
-        }
-        for (int row = from; row < until; row++) {
-            scratch[row - from] = vector.get(row) instanceof String text && !text.isEmpty() ? text.charAt(0) : 0;
         }
     }
 
     private void packValues(Vector vector, int from, int until, ByteWriter out) {
-        prefetch(vector, from, until);
+
         out.writeInt(until - from);
         out.skip(Integer.BYTES);
         int start = out.size();

@@ -304,6 +304,12 @@ public final class PackedColumns implements SortedColumns {
 
     /** Copies texts as they are for as long as it can, and returns how far that was. */
     private int copyUtf8(Values values, int[] rows, int from, int until, VectorBuilder into) {
+        if (rows == null
+                && until - from > 1
+                && (kind == PLAIN || 2 * (until - from) >= rows())
+                && tryCopyAtOnce(values, from, until, into)) {
+            return until;
+        }
         for (int index = from; index < until; index++) {
             long span = values.spanOf(code(rows, index));
             if (span == NO_TEXT || !into.tryAddUtf8(bytes, span)) {
@@ -314,6 +320,23 @@ public final class PackedColumns implements SortedColumns {
             }
         }
         return until;
+    }
+
+    private boolean tryCopyAtOnce(Values values, int from, int until, VectorBuilder into) {
+        int firstCode = kind == PLAIN ? from : 0;
+        int untilCode = kind == PLAIN ? until : values.count;
+        long[] spans = values.spansOf(firstCode, untilCode);
+        if (spans == null) {
+            return false;
+        }
+        long[] ofRows = kind == PLAIN ? spans : new long[until - from];
+        if (kind != PLAIN) {
+            integers.read(null, from, until, ofRows, 0);
+            for (int row = 0; row < ofRows.length; row++) {
+                ofRows[row] = spans[(int) ofRows[row]];
+            }
+        }
+        return into.tryAddUtf8(new Utf8Vector(bytes, ofRows), values.startOf(firstCode), values.startOf(untilCode));
     }
 
     private int code(int[] rows, int index) {
@@ -346,6 +369,25 @@ public final class PackedColumns implements SortedColumns {
         long spanOf(int code) {
             int from = RowCodec.startOfUtf8(bytes, startOf(code));
             return from < 0 ? NO_TEXT : Utf8Vector.span(from, startOf(code + 1) - from);
+        }
+
+        /** Null unless all these values are short texts or NULL, and some are texts. */
+        long[] spansOf(int from, int until) {
+            var offsets = new long[until - from + 1];
+            starts.read(null, from, until + 1, offsets, 0);
+            var spans = new long[until - from];
+            boolean anyText = false;
+            for (int index = 0; index < spans.length; index++) {
+                int at = first + (int) offsets[index];
+                int text = RowCodec.startOfUtf8(bytes, at);
+                int length = first + (int) offsets[index + 1] - text;
+                if (text < 0 ? !RowCodec.isNull(bytes, at) : length > Utf8Vector.MOST_TEXT_BYTES) {
+                    return null;
+                }
+                spans[index] = text < 0 ? Utf8Vector.NULL : Utf8Vector.span(text, length);
+                anyText |= text >= 0;
+            }
+            return anyText ? spans : null;
         }
 
         Object get(int code) {

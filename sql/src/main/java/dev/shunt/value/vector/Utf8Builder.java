@@ -37,12 +37,13 @@ final class Utf8Builder {
     /** Sets the rows from one on to all of a vector's. Texts that lie one after another are copied together. */
     boolean trySetAll(int first, Utf8Vector texts) {
         int count = texts.spans().length;
-        long needed = used + texts.totalLength(count);
-        if (needed > MOST_BYTES) {
-            return false;
+        long length = texts.totalLength(count);
+        if (texts.bytes().length <= length + length / 8) {
+            return trySetAll(first, texts, 0, texts.bytes().length);
         }
-        if (needed > bytes.length) {
-            grow(first + count, (int) needed);
+        long needed = used + length;
+        if (!tryReserve(first + count, needed)) {
+            return false;
         }
         for (int row = 0; row < count; ) {
             int from = texts.start(row);
@@ -56,6 +57,45 @@ final class Utf8Builder {
             used += until - from;
         }
         return true;
+    }
+
+    /** The same for texts that all lie between two places, with one copy. Rows that share their bytes go on doing so. */
+    boolean trySetAll(int first, Utf8Vector texts, int from, int until) {
+        long[] own = texts.spans();
+        if (!tryReserve(first + own.length, (long) used + until - from)) {
+            return false;
+        }
+        System.arraycopy(texts.bytes(), from, bytes, used, until - from);
+        long moved = (long) (used - from) << Integer.SIZE;
+        for (int row = 0; row < own.length; row++) {
+            spans[first + row] = own[row] + (moved & ~(own[row] >> (Long.SIZE - 1)));
+        }
+        used += until - from;
+        return true;
+    }
+
+    /** The same for some rows of strings, each of which is encoded once. If it fails, the rows are still NULL. */
+    boolean trySetAll(int first, Vector.Coded texts, int from, int until) {
+        var rowOfCode = new int[texts.dictionary().length];
+        for (int index = from, row = first; index < until; index++, row++) {
+            int code = texts.codes()[index];
+            if (rowOfCode[code] != 0) {
+                spans[row] = spans[rowOfCode[code] - 1];
+            } else if (texts.isNull(index) || (texts.get(index) instanceof String text && trySet(row, text))) {
+                rowOfCode[code] = row + 1;
+            } else {
+                Arrays.fill(spans, first, row, Utf8Vector.NULL);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean tryReserve(int rows, long needed) {
+        if (needed <= MOST_BYTES && needed > bytes.length) {
+            grow(rows, (int) needed);
+        }
+        return needed <= MOST_BYTES;
     }
 
     boolean trySet(int row, String text) {

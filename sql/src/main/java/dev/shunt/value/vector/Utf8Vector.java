@@ -94,6 +94,9 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** NULL equals NULL. */
     public boolean isEqual(int row, Utf8Vector other, int otherRow) {
+        if (spans[row] == other.spans[otherRow] && bytes == other.bytes) {
+            return true;
+        }
         int length = length(row);
         if (length != other.length(otherRow) || length == 0) {
             return length == other.length(otherRow) && isNull(row) == other.isNull(otherRow);
@@ -167,8 +170,13 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
     /** Its table grows with the distinct texts, so that it stays in the cache while they are few. */
     Vectors.Distinct distinct(int from, int until) {
         var codes = new int[until - from];
+        // A row that shares its bytes with an earlier one has, in place of a hash, the complement of that one's place.
+        var recent = new int[Math.min(1 << 12, 2 * Integer.highestOneBit(codes.length | 1))];
         for (int row = from; row < until; row++) {
-            codes[row - from] = hash(row);
+            int slot = (start(row) * Dictionary.GOLDEN_RATIO >>> Short.SIZE) & (recent.length - 1);
+            boolean shares = row > from && spans[from + recent[slot]] == spans[row];
+            codes[row - from] = shares ? ~recent[slot] : hash(row) & Integer.MAX_VALUE;
+            recent[slot] = row - from;
         }
         var table = new int[Math.min(1 << 12, 4 * Integer.highestOneBit(codes.length | 1))];
         var firsts = new int[table.length / 2];
@@ -176,6 +184,10 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         int count = 0;
         for (int row = from; row < until; row++) {
             int hash = codes[row - from];
+            if (hash < 0) {
+                codes[row - from] = codes[~hash];
+                continue;
+            }
             int slot = hash & (table.length - 1);
             while (table[slot] != 0
                     && !(hashes[table[slot] - 1] == hash && isEqual(row, this, firsts[table[slot] - 1]))) {
@@ -211,9 +223,31 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
     private int hash(int row) {
         long hash = length(row);
         for (int at = start(row), left = length(row); left > 0; at += Long.BYTES, left -= Long.BYTES) {
-            hash = HashCommon.mix(hash ^ word(at) >>> (Byte.SIZE * Math.max(0, Long.BYTES - left)));
+            hash = (Long.rotateLeft(hash, 29) ^ word(at) >>> (Byte.SIZE * Math.max(0, Long.BYTES - left)))
+                    * 0x9E3779B97F4A7C15L;
         }
         return (int) HashCommon.mix(hash);
+    }
+
+    /** With the 26 ASCII letters from one on in their other case. */
+    public Utf8Vector withOtherCase(char firstLetter) {
+        var changed = new byte[bytes.length];
+        for (int at = 0; at < bytes.length; at++) {
+            int letter = bytes[at] - firstLetter;
+            changed[at] = (byte) (bytes[at] ^ (('a' - 'A') & ~((letter | ('z' - 'a' - letter)) >> (Integer.SIZE - 1))));
+        }
+        return new Utf8Vector(changed, spans);
+    }
+
+    /** Brings the texts into the processor's cache. In this short loop the misses overlap. The result means nothing. */
+    int prefetch(int size) {
+        int sum = 0;
+        for (int row = 0; row < size; row++) {
+            int start = start(row);
+            int length = length(row);
+            sum += length == 0 ? 0 : bytes[start] ^ bytes[start + length - 1];
+        }
+        return sum;
     }
 
     /** With a string for each row. */

@@ -99,6 +99,13 @@ public final class VectorBuilder {
         return added;
     }
 
+    /** Likewise for all the texts of a vector, which lie between two places of its bytes. */
+    boolean tryAddUtf8(Utf8Vector vector, int from, int until) {
+        boolean added = hasOrTakesUtf8() && texts.trySetAll(size, vector, from, until);
+        size += added ? vector.spans().length : 0;
+        return added;
+    }
+
     /** Tells of a vector that will be added. If its texts are bytes, any strings before them are encoded, which costs less than the reverse. */
     public void expect(Vector vector) {
         if (vector instanceof Utf8Vector) {
@@ -135,6 +142,12 @@ public final class VectorBuilder {
                 && other.dictionary().length == 1
                 && other.dictionary()[0] == null) {
             addNulls(until - from);
+        } else if (texts != null
+                && rows == null
+                && vector instanceof Vector.Coded other
+                && other.dictionary().length <= 4L * (until - from)
+                && texts.trySetAll(size, other, from, until)) {
+            size += until - from;
         } else if (!(vector instanceof Utf8Vector other
                 ? tryAddUtf8(other, rows, from, until)
                 : tryAddDecimals(vector, rows, from, until))) {

@@ -253,7 +253,18 @@ public final class Vectors {
         return vector;
     }
 
-    /** Likewise, but only if the texts seem to be a few that repeat, such as statuses. */
+    /** The reverse, if a batch has many different strings, as it then has a dictionary of its own. They cost less to gather as bytes. */
+    public static Vector encodedIfMany(Vector vector, int size) {
+        if (!(vector instanceof Vector.Coded(Object[] values, int[] _))
+                || values.length <= Math.max(Dictionary.SAMPLED_ROWS, size / 4)
+                || !(values[0] instanceof String || values[1] instanceof String)) {
+            return vector;
+        }
+        var texts = new Utf8Builder(size);
+        return texts.trySetAll(0, (Vector.Coded) vector, 0, size) ? texts.build() : vector;
+    }
+
+    /** Like {@link #decoded}, but only if the texts seem to be a few that repeat, such as statuses. */
     public static Vector decodedIfFew(Vector vector, int size) {
         return vector instanceof Utf8Vector texts && texts.distinctInSample(size) <= Utf8Vector.FEW_VALUES
                 ? texts.decodeDistinct(size)
