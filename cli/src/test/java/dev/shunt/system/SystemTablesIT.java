@@ -31,6 +31,8 @@ class SystemTablesIT {
               weight DOUBLE PRECISION, body TEXT, paid BOOLEAN, at TIMESTAMP, took INTERVAL, PRIMARY KEY (shop, day));
             CREATE TABLE "Shops" (id INT PRIMARY KEY, pg_rating INT);
             CREATE MATERIALIZED VIEW totals AS SELECT shop, sum(amount) AS total FROM sales GROUP BY shop;
+            CREATE INDEX ON sales (serial DESC, units NULLS FIRST) INCLUDE (body) WHERE paid;
+            CREATE INDEX "Largest" ON totals (total DESC NULLS LAST);
             """;
 
     private interface Question {
@@ -99,7 +101,7 @@ class SystemTablesIT {
         assertThat(answer(shunt, metadata -> metadata.getImportedKeys(null, "public", "sales")))
                 .isEmpty();
         assertThat(answer(shunt, metadata -> metadata.getIndexInfo(null, "public", "sales", false, false)))
-                .hasSize(2);
+                .hasSize(5);
         assertThat(answer(shunt, DatabaseMetaData::getTypeInfo))
                 .extracting(List::getFirst)
                 .contains("interval");
@@ -120,6 +122,7 @@ class SystemTablesIT {
         WHERE attrelid = 'public.sales'::regclass AND attnum > 0 ORDER BY attnum
         """,
                 "SELECT relname FROM pg_class WHERE relname = ANY ('{\"totals\", sales}') ORDER BY 1",
+                "SELECT * FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname::text COLLATE \"C\"",
                 "SELECT count(pg_rating) FROM \"Shops\""
             })
     void queriesGiveWhatTheyDoInPostgres(String query) throws SQLException {
@@ -154,6 +157,9 @@ class SystemTablesIT {
                         shunt,
                         "SELECT name, state, lag_seconds = 0, estimated_rows, estimated_bytes > 0 FROM shunt.views"))
                 .containsExactly(List.of("totals", "fresh", "t", "2", "t"));
+        assertThat(Postgres.query(shunt, "EXPLAIN ANALYZE SELECT shop FROM totals WHERE total = 3"))
+                .extracting(List::getFirst)
+                .contains("Index scan using Largest on totals (lookups by key: 1)", "Rows scanned: 2");
         assertThat(Postgres.query(shunt, "SELECT node, up, coordinator FROM shunt.nodes"))
                 .containsExactly(List.of("0", "t", "t"));
         assertThat(

@@ -67,13 +67,13 @@ public final class DbtProject {
         requireDistinctNames(tables);
         var files = new ArrayList<>(tables.files());
         for (ManifestNode seed : ofType("seed")) {
-            files.add(Seeds.view(seed, fileOf(seed)));
+            files.add(ModelIndexes.after(Seeds.view(seed, fileOf(seed)), seed));
         }
         var models = new Models(
                 nodes.values().stream().filter(ManifestNode::isRelation).toList());
         ofType("model").stream()
                 .filter(ManifestNode::isRelation)
-                .map(models::view)
+                .map(model -> ModelIndexes.after(models.view(model), model))
                 .forEach(files::add);
         return files;
     }

@@ -10,14 +10,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. The live time zone stays too. */
+/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and the live time zone stay too. */
 final class SourceTables {
     private final Map<String, String> statements = new TreeMap<>();
 
     SourceTables(List<SourceFile> live, List<ManifestNode> sources) {
-        WrittenDefinition.allIn(live).stream()
+        List<WrittenDefinition> written = WrittenDefinition.allIn(live);
+        written.stream()
                 .filter(definition -> !definition.isView() || definition.name().equals(Definition.TimeZone.NAME))
                 .forEach(table -> statements.put(table.name(), table.sql()));
+        written.stream()
+                .filter(definition ->
+                        definition.isIndex() && has(definition.inputs().getFirst()))
+                .forEach(index -> statements.put(index.name(), index.sql()));
         sources.stream().filter(this::definesTable).forEach(source -> statements.put(source.name(), define(source)));
     }
 

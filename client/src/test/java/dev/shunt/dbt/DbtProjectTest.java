@@ -190,6 +190,26 @@ class DbtProjectTest {
     }
 
     @Test
+    void aModelsIndexesAreMadeAndThoseOfLiveTablesStay() throws IOException {
+        ObjectNode index =
+                model("stg_orders").withObject("/config").putArray("indexes").addObject();
+        index.putArray("columns").add("customer_id").add("order_id desc");
+
+        assertThat(graph("CREATE TABLE t (id INT PRIMARY KEY, a INT); CREATE INDEX by_a ON t (a)")
+                        .views())
+                .filteredOn(view -> view.index().isPresent())
+                .extracting(ViewDefinition::name)
+                .containsExactlyInAnyOrder("by_a", "stg_orders_customer_id_order_id_idx");
+
+        index.put("type", "hash");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders.sql", "method \"hash\"");
+        index.put("unique", true);
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders.sql", "UNIQUE");
+        index.put("columns", "customer_id");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders", "must be a list");
+    }
+
+    @Test
     void relationsOfOneNameKeepTheirSchemas() throws IOException {
         model("customers").put("alias", "raw_orders");
         Graph graph = graph("");

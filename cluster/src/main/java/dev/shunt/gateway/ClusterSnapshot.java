@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,7 @@ final class ClusterSnapshot implements Snapshot {
     private final LayoutCache.Version version;
     private final Pins pins;
     private final IntPredicate isRead;
+    private final LongAdder scanned = new LongAdder();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** {@code isRead} picks the shards that scans see. */
@@ -146,7 +148,7 @@ final class ClusterSnapshot implements Snapshot {
         Dataflow stores = frontier.storesReadBy(flow, this::store);
         long ticket = ThreadLocalRandom.current().nextLong();
         boolean sideBySide =
-                work.filter(asked -> asked.order() != ShardWork.Order.ASCENDING).isPresent();
+                work.filter(asked -> asked.order() == ShardWork.Order.ANY).isPresent();
         List<RemoteScan.Request> requests = shardsOf(flow.source(), keyPrefix)
                 .filter(isRead)
                 .mapToObj(ShardId::new)
@@ -162,7 +164,22 @@ final class ClusterSnapshot implements Snapshot {
                         leaders.get(shards.getFirst().number()),
                         new ToWorker.OpenScan(publication.epoch(), shards, read, stores, prefix, work, ticket)))
                 .toList();
-        return new RemoteScan(transport, requests, ticket, pins::isRelieved);
+        return new RemoteScan(transport, requests, ticket, pins::isRelieved, scanned::add);
+    }
+
+    @Override
+    public List<String> indexesOf(String name) {
+        return currentIndexesOf(name);
+    }
+
+    @Override
+    public int shardCount() {
+        return leaders.size();
+    }
+
+    @Override
+    public long rowsScanned() {
+        return scanned.sum();
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Takes pages from the shards' leaders in turn, with one request out to each, so that they all work at once. */
@@ -29,13 +30,20 @@ final class RemoteScan implements RowCursor {
 
     private final Transport transport;
     private final long ticket;
+    private final LongConsumer scanned;
     private final Predicate<NodeId> isRelieved;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private ByteReader rows;
     private int rowsLeft;
     private long heldBytes;
 
-    RemoteScan(Transport transport, List<Request> requests, long ticket, Predicate<NodeId> isRelieved) {
+    RemoteScan(
+            Transport transport,
+            List<Request> requests,
+            long ticket,
+            Predicate<NodeId> isRelieved,
+            LongConsumer scanned) {
+        this.scanned = scanned;
         this.isRelieved = isRelieved;
         this.transport = transport;
         this.ticket = ticket;
@@ -50,7 +58,7 @@ final class RemoteScan implements RowCursor {
             CompletableFuture<Page> first,
             long ticket,
             Predicate<NodeId> isRelieved) {
-        this(transport, List.of(), ticket, isRelieved);
+        this(transport, List.of(), ticket, isRelieved, _ -> {});
         expect(node, first);
     }
 
@@ -67,6 +75,7 @@ final class RemoteScan implements RowCursor {
             page.more().ifPresent(scan -> expect(node, transport.call(node, ToWorker.NEXT_PAGE, scan)));
             rows = new ByteReader(page.rows());
             rowsLeft = page.count();
+            scanned.accept(page.scanned());
         }
         rowsLeft--;
         return RowCodec.readRow(rows);

@@ -255,5 +255,5 @@ public interface ToWorker {
     record ScanId(EpochId epoch, long number) {}
 
     /** {@code more} is absent on the last page, which closes the scan. */
-    record Page(byte[] rows, int count, Optional<ScanId> more) {}
+    record Page(byte[] rows, int count, long scanned, Optional<ScanId> more) {}
 }

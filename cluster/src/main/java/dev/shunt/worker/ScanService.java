@@ -2,6 +2,7 @@ package dev.shunt.worker;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.ScannedRows;
 import dev.shunt.engine.changelog.ChangelogScan;
 import dev.shunt.engine.changelog.MergedChanges;
 import dev.shunt.engine.changelog.ShardChangelog;
@@ -102,12 +103,20 @@ final class ScanService {
         EpochState state = epochs.get(request.epoch());
         List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
         Map<StoreId, Store> stores = request.stores().storesById();
+        var scanned = new ScannedRows();
         return new ShardScan(
                 request.ticket(),
+                scanned,
                 new ChainedCursor<>(
                         request.shards(),
                         shard -> ShardQuery.open(
-                                state.of(shard), shard, stores::get, request.flow(), keyPrefix, request.work())));
+                                state.of(shard),
+                                shard,
+                                stores::get,
+                                request.flow(),
+                                keyPrefix,
+                                request.work(),
+                                scanned)));
     }
 
     private ToWorker.ChangelogHead headOf(ToWorker.ReadChangelog request) {
@@ -121,6 +130,7 @@ final class ScanService {
         EpochState state = epochs.get(request.epoch());
         return new ShardScan(
                 request.ticket(),
+                new ScannedRows(),
                 new MergedChanges(request.shards().stream()
                         .map(shard -> new ChangelogScan(
                                 new ShardChangelog(state.of(shard), request.output()),
@@ -143,7 +153,7 @@ final class ScanService {
                     ? Optional.empty()
                     : Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan)));
             paused = more.isPresent();
-            return new Page(rows.bytes(), rows.count(), more);
+            return new Page(rows.bytes(), rows.count(), scan.scanned().take(), more);
         } catch (SqlException | StorageException | WorkFailure.DamagedFile | WorkFailure.DiskError expected) {
             throw expected;
         } catch (RuntimeException bug) {

@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.engine.ScannedRows;
 import dev.shunt.query.QuerySupervisor;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.ByteWriter;
@@ -24,19 +25,25 @@ final class ShardScan implements AutoCloseable {
     record Rows(byte[] bytes, int count, boolean last) {}
 
     private final long ticket;
+    private final ScannedRows scanned;
     private final RowCursor rows;
     private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn);
     private boolean hasTurn;
     private boolean counted;
 
     /** Nothing may have been read from {@code rows} yet. */
-    ShardScan(long ticket, RowCursor rows) {
+    ShardScan(long ticket, ScannedRows scanned, RowCursor rows) {
+        this.scanned = scanned;
         this.ticket = ticket;
         this.rows = rows;
     }
 
     long ticket() {
         return ticket;
+    }
+
+    ScannedRows scanned() {
+        return scanned;
     }
 
     /** From any thread. */

@@ -26,7 +26,8 @@ class RemoteScanTest {
                 new Unanswered(),
                 List.of(new RemoteScan.Request(SLOW, null)),
                 1,
-                node -> node.equals(SLOW) && looks.incrementAndGet() == 3)) {
+                node -> node.equals(SLOW) && looks.incrementAndGet() == 3,
+                _ -> {})) {
             assertThatThrownBy(scan::next)
                     .isInstanceOfSatisfying(
                             SqlException.class,

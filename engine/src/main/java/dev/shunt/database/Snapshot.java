@@ -58,6 +58,36 @@ public interface Snapshot extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** The indexes that can be read in place of a table or view. */
+    default List<String> indexesOf(String name) {
+        return List.of();
+    }
+
+    /** Those of the catalog's that have the same rows as their table or view at this point. */
+    default List<String> currentIndexesOf(String name) {
+        return catalog().indexesOf(name).stream()
+                .filter(index -> freezeOf(name).isEmpty()
+                        && freezeOf(index).isEmpty()
+                        && setAside(index).isEmpty())
+                .filter(index -> unfinishedLoad()
+                        .filter(load -> load.unreadable().contains(index))
+                        .isEmpty())
+                .filter(index -> failures().stream()
+                        .map(RowFailure::check)
+                        .noneMatch(catalog().relations().get(index).checks()::contains))
+                .sorted()
+                .toList();
+    }
+
+    default int shardCount() {
+        return 1;
+    }
+
+    /** How many rows the shards have looked at for its scans so far. */
+    default long rowsScanned() {
+        return 0;
+    }
+
     @Override
     void close();
 }

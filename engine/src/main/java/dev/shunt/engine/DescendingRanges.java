@@ -3,41 +3,40 @@ package dev.shunt.engine;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.work.WorkContext;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Iterator;
+import java.util.Optional;
 
-/** Cuts a range of a store into short ones, the last first, as stores can only be scanned forwards. It cuts only the part that is next. */
+/** Cuts a range of a store into short ones, the last first, as stores can only be scanned forwards. They grow to the size of a batch. */
 final class DescendingRanges implements Iterator<PositionRange> {
-    private static final int PARTS = 16;
-
-    private record Part(PositionRange range, long rows) {}
+    private static final int FIRST_ROWS = 24;
+    private static final int GROWTH = 3;
 
     private final StoreRows store;
     private final int keyWidth;
     private final WorkContext work;
-    private final Deque<Part> remaining = new ArrayDeque<>();
+    private Optional<PositionRange> remaining;
+    private int rows = FIRST_ROWS;
 
     DescendingRanges(StoreRows store, int keyWidth, PositionRange whole, WorkContext work) {
         this.store = store;
         this.keyWidth = keyWidth;
         this.work = work;
-        remaining.push(new Part(whole, store.storedRows()));
+        remaining = Optional.of(whole);
     }
 
     @Override
     public boolean hasNext() {
-        return !remaining.isEmpty();
+        return remaining.isPresent();
     }
 
     /** It may have no rows. */
     @Override
     public PositionRange next() {
-        while (remaining.getFirst().rows() > work.sizes().batchRows()) {
-            Part last = remaining.pop();
-            long rows = Math.ceilDiv(last.rows(), PARTS);
-            store.split(last.range(), keyWidth, rows, work).forEach(range -> remaining.push(new Part(range, rows)));
-        }
-        return remaining.pop().range();
+        PositionRange range = remaining.orElseThrow();
+        rows = Math.min(rows, work.sizes().batchRows());
+        Optional<byte[]> cut = store.keyOfLast(rows, range, keyWidth, work);
+        rows *= GROWTH;
+        remaining = cut.map(range::before);
+        return cut.map(range::from).orElse(range);
     }
 }

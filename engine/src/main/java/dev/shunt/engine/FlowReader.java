@@ -36,6 +36,7 @@ public final class FlowReader {
     private final BitSet inputs = new BitSet();
     private final int[] inputsOfFilter;
     private final int[] otherInputs;
+    private ScannedRows scanned = new ScannedRows();
 
     /** @param memory is told of each number of bytes that the read takes, and may throw; and of its negative when they are given back */
     public FlowReader(
@@ -53,6 +54,11 @@ public final class FlowReader {
                 : Operators.of(flow.source(), stores)
                         .narrowedTo(inputs)
                         .rows(id -> Operators.of(stores.apply(id)).rows(state.traces(Space.of(id))));
+    }
+
+    public FlowReader countingIn(ScannedRows count) {
+        scanned = count;
+        return this;
     }
 
     /** {@code keyPrefix} has values of the first key columns of the flow's store, or of its join's key. */
@@ -102,6 +108,7 @@ public final class FlowReader {
                     return null;
                 }
                 if (place < batch.size()) {
+                    scanned.increment();
                     take(place++);
                 } else {
                     batch = batches.next();

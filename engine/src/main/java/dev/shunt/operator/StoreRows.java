@@ -9,6 +9,7 @@ import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** One shard's rows of a store or a source at one moment, or the changes of those. They never change, and any threads may read them. */
 public interface StoreRows {
@@ -65,6 +66,11 @@ public interface StoreRows {
     /** As {@link Trace#split}. With a {@code keyWidth} beyond that of the store's key, it may cut among the rows of one key. */
     default List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
         return List.of(range);
+    }
+
+    /** As {@link Trace#keyOfLast}. */
+    default Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+        return Optional.empty();
     }
 
     /** About how many rows a scan of all would read. */

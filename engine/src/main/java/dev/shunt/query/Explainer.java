@@ -2,7 +2,8 @@ package dev.shunt.query;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
-import dev.shunt.database.Snapshot;
+import dev.shunt.database.ShardWork;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.value.Lists;
@@ -13,22 +14,25 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Describes how a query will be run, as a tree with an operator on each line. It decides as {@link OperatorBuilder} does. */
-record Explainer(Snapshot snapshot) {
-    static List<String> explain(Relation query, Snapshot snapshot) {
-        return new Explainer(snapshot).lines(query);
+record Explainer(IndexChoice indexes) {
+    static List<String> explain(Relation query, IndexChoice indexes) {
+        return new Explainer(indexes).lines(query);
     }
 
     private List<String> lines(Relation relation) {
-        List<String> inputs = SplitQuery.of(relation, snapshot)
+        List<String> inputs = SplitQuery.of(relation, indexes)
                 .map(split -> node(
                         describe(split),
-                        List.of(scan(split.fragment(), relation.inputs().getFirst()))))
+                        List.of(scan(
+                                split.fragment(),
+                                relation.inputs().getFirst(),
+                                split.work().order() != ShardWork.Order.ANY))))
                 .orElse(List.of());
         if (!inputs.isEmpty()) {
             return node(describe(relation), List.of(inputs));
         }
-        return Fragment.of(relation, snapshot)
-                .map(fragment -> scan(fragment, relation))
+        return indexes.fragmentOf(relation, List.of())
+                .map(fragment -> scan(fragment, relation, false))
                 .orElseGet(() -> relation instanceof Relation.Project project
                         ? lines(project.input())
                         : node(
@@ -36,9 +40,13 @@ record Explainer(Snapshot snapshot) {
                                 relation.inputs().stream().map(this::lines).toList()));
     }
 
-    private List<String> scan(Fragment fragment, Relation relation) {
-        var lines = new ArrayList<>(List.of("Scan on %s (%s)"
-                .formatted(fragment.name(), String.join("; ", fragment.read().describe()))));
+    private List<String> scan(Fragment fragment, Relation relation, boolean stopsEarly) {
+        String source = readable(fragment.name())
+                .index()
+                .map(index -> "Index scan using %s on %s".formatted(fragment.name(), index.relation()))
+                .orElse("Scan on " + fragment.name());
+        var lines = new ArrayList<>(List.of(
+                "%s (%s)".formatted(source, String.join("; ", fragment.read().describe(stopsEarly)))));
         for (Relation step = relation;
                 !(step instanceof Relation.Scan);
                 step = step.inputs().getFirst()) {
@@ -47,6 +55,10 @@ record Explainer(Snapshot snapshot) {
             }
         }
         return lines;
+    }
+
+    private Catalog.Readable readable(String name) {
+        return indexes.snapshot().catalog().relations().get(name);
     }
 
     private static String describe(SplitQuery split) {
@@ -58,7 +70,8 @@ record Explainer(Snapshot snapshot) {
             case ASCENDING -> "as they are stored";
             case DESCENDING -> "by descending key";
         };
-        return "On each shard: the first %d rows, %s".formatted(first.limit().orElseThrow(), order);
+        return "On each shard: the first %d rows, %s"
+                .formatted(split.guess().map(FairShare::share).orElseGet(first.limit()::orElseThrow), order);
     }
 
     private String describe(Relation relation) {
@@ -97,9 +110,7 @@ record Explainer(Snapshot snapshot) {
                 .toList();
         List<String> known = switch (relation) {
             case Relation.Scan scan ->
-                snapshot.catalog().fields(scan.name()).orElseThrow().stream()
-                        .map(Field::name)
-                        .toList();
+                readable(scan.name()).fields().stream().map(Field::name).toList();
             case Relation.Project project -> describe(project.columns(), inputs);
             case Relation.Aggregate aggregate ->
                 Lists.concatenate(

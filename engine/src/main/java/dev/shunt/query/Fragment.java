@@ -9,6 +9,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.query.scan.ScanOrder;
 import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -33,9 +34,9 @@ record Fragment(String name, ShardRead read, Relation steps) {
     }
 
     /** The order in which each shard should scan so that its rows need no sorting, if there is one. */
-    Optional<ShardWork.Order> serving(List<SortKey> order) {
+    Optional<ScanOrder.Served> serving(List<SortKey> order) {
         return order.isEmpty()
-                ? Optional.of(ShardWork.Order.ASCENDING)
+                ? Optional.of(new ScanOrder.Served(ShardWork.Order.ASCENDING, 0))
                 : read.serving(order.stream()
                         .map(key -> new SortKey(overRead(key.value(), steps), key.descending(), key.nullsFirst()))
                         .toList());

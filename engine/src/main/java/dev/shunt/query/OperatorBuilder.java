@@ -5,7 +5,6 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.rewrite.PushDownFilters;
 import dev.shunt.database.ShardWork;
-import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.Cursors;
@@ -24,6 +23,7 @@ import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
@@ -43,8 +43,8 @@ final class OperatorBuilder {
         this.spill = spill;
     }
 
-    static RowCursor build(Relation query, Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
-        return new OperatorBuilder(part -> fromShards(part, snapshot, memory, spill), memory, spill).build(query);
+    static RowCursor build(Relation query, IndexChoice indexes, MemoryAllowance memory, Optional<Spill> spill) {
+        return new OperatorBuilder(part -> fromShards(part, indexes, memory, spill), memory, spill).build(query);
     }
 
     /** Builds steps whose one scan stands for some rows. */
@@ -54,10 +54,20 @@ final class OperatorBuilder {
     }
 
     /** A shard's part of a {@link SplitQuery}. Its groups are added up again, so it may give one several times. */
-    static RowCursor partial(RowCursor rows, Relation steps, MemoryAllowance memory) {
-        return steps instanceof Relation.Aggregate aggregate
-                ? HashAggregate.partial(aggregate, over(rows, aggregate.input(), memory, Optional.empty()), memory)
-                : over(rows, steps, memory, Optional.empty());
+    static RowCursor partial(RowCursor rows, Relation steps, int sortedKeys, MemoryAllowance memory) {
+        return switch (steps) {
+            case Relation.Aggregate aggregate ->
+                HashAggregate.partial(aggregate, over(rows, aggregate.input(), memory, Optional.empty()), memory);
+            case Relation.Rank rank -> new Ranker(rank, partial(rows, rank.input(), sortedKeys, memory), memory);
+            case Relation.Sort sort
+            when sortedKeys > 0 -> {
+                RowCursor input = over(rows, sort.input(), memory, Optional.empty());
+                yield sortedKeys == sort.order().size()
+                        ? Cursors.slice(input, 0, endOf(sort))
+                        : sort(Sorter.withTies(input, sort.order().subList(0, sortedKeys), endOf(sort)), sort, memory);
+            }
+            case Relation _ -> over(rows, steps, memory, Optional.empty());
+        };
     }
 
     /** The number of rows up to the last that is wanted. */
@@ -67,20 +77,22 @@ final class OperatorBuilder {
     }
 
     private static Optional<RowCursor> fromShards(
-            Relation relation, Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
-        return SplitQuery.of(relation, snapshot)
-                .map(split -> over(
-                        split.fragment().read().reducedBy(split.work(), rows -> instead(split.work(), rows, memory)),
-                        split.finish(),
-                        memory,
-                        spill))
-                .or(() -> Fragment.of(relation, snapshot)
+            Relation relation, IndexChoice indexes, MemoryAllowance memory, Optional<Spill> spill) {
+        return SplitQuery.of(relation, indexes)
+                .map(split -> {
+                    Supplier<RowCursor> whole =
+                            () -> over(reduced(split.fragment(), split.work(), memory), split.finish(), memory, spill);
+                    return split.guess()
+                            .map(guess -> guess.rows(reduced(split.fragment(), guess.work(), memory), whole, memory))
+                            .orElseGet(whole);
+                })
+                .or(() -> indexes.fragmentOf(relation, List.of())
                         .map(fragment -> over(fragment.read(), fragment.steps(), memory, spill)));
     }
 
-    /** These rows come in no order, so a LIMIT is left to the last step. */
-    private static RowCursor instead(ShardWork work, RowCursor rows, MemoryAllowance memory) {
-        return partial(rows, work.steps() instanceof Relation.Sort sort ? sort.input() : work.steps(), memory);
+    /** Where the shards cannot do the work, it is done here, on rows that come in no order. */
+    private static RowCursor reduced(Fragment fragment, ShardWork work, MemoryAllowance memory) {
+        return fragment.read().reducedBy(work, rows -> partial(rows, work.steps(), 0, memory));
     }
 
     private RowCursor build(Relation relation) {
@@ -111,7 +123,7 @@ final class OperatorBuilder {
                         window.input());
             case Relation.Expand expand -> Cursors.expand(build(expand.input()), expand.count());
             case Relation.SetOperation operation -> setOperation(operation);
-            case Relation.Sort sort -> sort(sort);
+            case Relation.Sort sort -> sort(build(sort.input()), sort, memory);
         };
     }
 
@@ -171,9 +183,8 @@ final class OperatorBuilder {
                 : spill.get().run(keyed, rows);
     }
 
-    private RowCursor sort(Relation.Sort sort) {
+    private static RowCursor sort(RowCursor input, Relation.Sort sort, MemoryAllowance memory) {
         long end = endOf(sort);
-        RowCursor input = build(sort.input());
         return Cursors.slice(
                 sort.order().isEmpty() ? input : new Sorter(input, sort.order(), end, memory), sort.offset(), end);
     }

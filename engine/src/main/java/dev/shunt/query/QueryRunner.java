@@ -1,13 +1,17 @@
 package dev.shunt.query;
 
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.rewrite.BindParameters;
 import dev.shunt.algebra.rewrite.PruneColumns;
 import dev.shunt.algebra.rewrite.PushDownFilters;
 import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.spill.Spill;
 import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
@@ -45,15 +49,38 @@ public final class QueryRunner {
      * closes the cursor, also after an error, and then the snapshot.
      */
     public RowCursor run(Relation query, List<Object> parameters, Snapshot snapshot) {
-        return OperatorBuilder.build(rewritten(query, parameters), snapshot, memory, spill);
+        return OperatorBuilder.build(rewritten(query, parameters), indexesIn(snapshot), memory, spill);
     }
 
     /** How {@link #run} would go about it, as lines for people. */
     public List<String> explain(Relation query, List<Object> parameters, Snapshot snapshot) {
-        return Explainer.explain(rewritten(query, parameters), snapshot);
+        return Explainer.explain(rewritten(query, parameters), indexesIn(snapshot));
+    }
+
+    /** Queries over whole tables check what is stored, so they must read just what they name. */
+    private IndexChoice indexesIn(Snapshot snapshot) {
+        return new IndexChoice(snapshot, spill.isEmpty());
     }
 
     private static Relation rewritten(Relation query, List<Object> parameters) {
-        return PruneColumns.apply(PushDownFilters.apply(BindParameters.apply(query, parameters)));
+        return PruneColumns.apply(withSortColumns(PushDownFilters.apply(BindParameters.apply(query, parameters))));
+    }
+
+    /** Computes the keys of a sort with a LIMIT beneath it, where an index on such an expression can give them. */
+    private static Relation withSortColumns(Relation query) {
+        Relation relation = query.with(
+                query.inputs().stream().map(QueryRunner::withSortColumns).toList(), same -> same);
+        if (!(relation instanceof Relation.Sort sort)
+                || sort.limit().isEmpty()
+                || SortKey.values(sort.order()).stream().noneMatch(Expression.Call.class::isInstance)) {
+            return relation;
+        }
+        List<Expression> own = Expressions.identity(sort.types());
+        List<Expression> columns = Lists.concatenate(own, SortKey.values(sort.order()));
+        List<SortKey> order =
+                SortKey.rewrite(sort.order(), key -> new Expression.Column(columns.indexOf(key), key.type()));
+        return new Relation.Project(
+                new Relation.Sort(new Relation.Project(sort.input(), columns), order, sort.offset(), sort.limit()),
+                own);
     }
 }

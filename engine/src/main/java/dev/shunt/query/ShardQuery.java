@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.ScannedRows;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.scan.Referrals;
@@ -29,10 +30,13 @@ public final class ShardQuery {
             Function<StoreId, Store> stores,
             Flow flow,
             List<Object> keyPrefix,
-            Optional<ShardWork> work) {
+            Optional<ShardWork> work,
+            ScannedRows scanned) {
         MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
+        boolean stopsEarly =
+                work.filter(asked -> asked.order() != ShardWork.Order.ANY).isPresent();
         LongConsumer meter = ShardQuery::meter;
         var reader = new FlowReader(state, shard, stores, flow, meter);
         RowCursor rows = ScanOrder.of(flow, stores)
@@ -43,7 +47,8 @@ public final class ShardQuery {
                                     reader.descending(
                                             range, keys.store().keyColumns().size()),
                                     part -> Cursors.reversed(reader.read(part), memory))
-                            : reader.read(range);
+                            : reader.read(
+                                    stopsEarly && !keys.store().keyColumns().isEmpty() ? inShortSteps(range) : range);
                 })
                 .or(() -> Optional.of(flow)
                         .filter(_ -> keyPrefix.isEmpty())
@@ -53,7 +58,7 @@ public final class ShardQuery {
                                 stores))
                         .map(reader::withinAny))
                 .orElseGet(() -> reader.within(keyPrefix));
-        return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), memory))
+        return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), asked.sortedKeys(), memory))
                 .orElse(rows);
     }
 
@@ -64,5 +69,10 @@ public final class ShardQuery {
         } else {
             MemoryAllowance.OF_PROCESS.giveBack(-bytes);
         }
+    }
+
+    /** The same rows. A trace starts with a whole batch if it is asked for all, and otherwise with a few rows. */
+    private static PositionRange inShortSteps(PositionRange range) {
+        return range.isAll() ? range.from(new byte[1]) : range;
     }
 }

@@ -4,11 +4,11 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.AggregateCall.Kind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.ShardWork;
-import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.query.scan.ScanOrder;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,21 +21,23 @@ import java.util.stream.IntStream;
  * An aggregate or a LIMIT over a {@link Fragment}, cut into what each shard does and what is left for the gateway.
  *
  * @param finish over a scan that stands for the results of all shards
+ * @param guess if present, it is tried first
  */
-record SplitQuery(Fragment fragment, ShardWork work, Relation finish) {
+record SplitQuery(Fragment fragment, ShardWork work, Relation finish, Optional<FairShare> guess) {
     /** Each shard would hold so many rows to sort them, and together they would hardly be fewer than all. */
     private static final long MOST_SORTED_ROWS = 10_000;
 
     private static final Set<Kind> SPLITTABLE =
             Set.of(Kind.COUNT, Kind.SUM, Kind.AVG, Kind.MIN, Kind.MAX, Kind.BOOL_AND, Kind.BOOL_OR);
 
-    static Optional<SplitQuery> of(Relation relation, Snapshot snapshot) {
+    static Optional<SplitQuery> of(Relation relation, IndexChoice indexes) {
         return switch (relation) {
             case Relation.Aggregate aggregate
             when aggregate.calls().stream().allMatch(SplitQuery::canSplit) ->
-                Fragment.of(aggregate.input(), snapshot).map(input -> of(aggregate, input));
+                indexes.fragmentOf(aggregate.input(), List.of()).map(input -> of(aggregate, input));
             case Relation.Sort sort
-            when sort.limit().isPresent() -> Fragment.of(sort.input(), snapshot).flatMap(input -> of(sort, input));
+            when sort.limit().isPresent() ->
+                indexes.fragmentOf(sort.input(), sort.order()).flatMap(input -> of(sort, input));
             case Relation _ -> Optional.empty();
         };
     }
@@ -43,17 +45,18 @@ record SplitQuery(Fragment fragment, ShardWork work, Relation finish) {
     /** The first rows of all are among the first rows of each shard. */
     private static Optional<SplitQuery> of(Relation.Sort sort, Fragment input) {
         long end = OperatorBuilder.endOf(sort);
-        Optional<ShardWork.Order> scanOrder = input.serving(sort.order());
-        if (scanOrder.isEmpty() && end > MOST_SORTED_ROWS) {
+        ScanOrder.Served served = input.serving(sort.order()).orElse(new ScanOrder.Served(ShardWork.Order.ANY, 0));
+        if (served.keys() < sort.order().size() && end > MOST_SORTED_ROWS) {
             return Optional.empty();
         }
-        var first = new Relation.Sort(
-                input.steps(), scanOrder.isPresent() ? List.of() : sort.order(), 0, OptionalLong.of(end));
+        var first = new Relation.Sort(input.steps(), sort.order(), 0, OptionalLong.of(end));
+        var finish = new Relation.Sort(
+                new Relation.Scan(input.name(), first.types()), sort.order(), sort.offset(), sort.limit());
         return Optional.of(new SplitQuery(
                 input,
-                new ShardWork(first, scanOrder.orElse(ShardWork.Order.ANY)),
-                new Relation.Sort(
-                        new Relation.Scan(input.name(), first.types()), sort.order(), sort.offset(), sort.limit())));
+                new ShardWork(first, served.direction(), served.keys()),
+                finish,
+                served.keys() == 0 || end > MOST_SORTED_ROWS ? Optional.empty() : FairShare.of(input, served, finish)));
     }
 
     /** A sum of floats is rounded only once, at the end, so it cannot be put together from parts. */
@@ -90,7 +93,10 @@ record SplitQuery(Fragment fragment, ShardWork work, Relation finish) {
                 .toList();
         var merged = new Relation.Aggregate(new Relation.Scan(input.name(), partial.types()), keys, totals);
         return new SplitQuery(
-                input, new ShardWork(partial, ShardWork.Order.ANY), new Relation.Project(merged, List.copyOf(results)));
+                input,
+                new ShardWork(partial, ShardWork.Order.ANY, 0),
+                new Relation.Project(merged, List.copyOf(results)),
+                Optional.empty());
     }
 
     private static AggregateCall total(AggregateCall part, int column) {

@@ -9,6 +9,7 @@ import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /** Cuts a range of a trace into even parts. It samples the keys of every so many rows of each run, and walks them in order. */
@@ -74,6 +75,20 @@ final class RangeSplitter {
         byte[] last = keyAt(run, Math.min(run.rows(), first + count) - 1);
         buffer.clear();
         return rest.before(rest.after(last).start());
+    }
+
+    /** No run has more than that many rows after it, and one has at least so many. */
+    Optional<byte[]> keyOfLast(int rows, PositionRange range) {
+        Optional<byte[]> cut = Optional.empty();
+        for (Run run : trace.runs()) {
+            long row = run.rows() <= rows ? 0 : rowsThrough(run, range) - rows;
+            if (row > 0) {
+                byte[] key = keyAt(run, row);
+                cut = Arrays.compareUnsigned(key, cut.orElse(range.start())) > 0 ? Optional.of(key) : cut;
+            }
+        }
+        buffer.clear();
+        return cut;
     }
 
     long rowsIn(PositionRange range) {

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One shard's rows of one part of a store: the sum of some runs.
@@ -92,6 +93,11 @@ public record Trace(BatchShape shape, List<Run> runs) {
      */
     public PositionRange rangeOfStoredRows(long row, int count, WorkContext work) {
         return new RangeSplitter(this, Integer.MAX_VALUE, work).rangeAround(row, count);
+    }
+
+    /** A key at which to cut a range so that about so many stored rows follow. Empty if it has hardly more. */
+    public Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+        return new RangeSplitter(this, keyWidth, work).keyOfLast(rows, range);
     }
 
     /** Like {@link #storedRows}, within a range. It reads two blocks of each run. */

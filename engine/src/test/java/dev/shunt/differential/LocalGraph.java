@@ -16,6 +16,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.Indexes;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
 import dev.shunt.estimate.EstimateRig;
@@ -55,6 +56,7 @@ import java.util.Set;
 final class LocalGraph implements AutoCloseable {
     private static final PlanOptions USUAL = new PlanOptions(false, false, true, Optional.empty());
 
+    private final Dice run;
     private final Oracle oracle;
     private final EngineRig rig;
     private final Optional<ChangelogCopies> copies;
@@ -73,6 +75,7 @@ final class LocalGraph implements AutoCloseable {
 
     /** With {@code changelogs} every view has one, which each {@link #check} follows. */
     LocalGraph(Dice dice, Oracle oracle, Schema first, boolean changelogs) throws SQLException {
+        this.run = dice;
         this.oracle = oracle;
         int nodes = dice.between(1, 3);
         int shards = nodes + dice.between(0, 2);
@@ -298,6 +301,9 @@ final class LocalGraph implements AutoCloseable {
                             .replaceFirst("(?s)^(CREATE[ A-Z]* VIEW .*?)\\bAS\\b", "$1 WITH (changelog = '1 hour') AS");
             sources.add(new SourceFile(names.get(i) + ".sql", sql));
         }
+        Indexes.of(run, desired)
+                .all()
+                .forEach(index -> sources.add(new SourceFile(index.name() + ".sql", index.sql())));
         return with.plan(from, sources, options, freeNumber);
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.differential;
 
 import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.Indexes;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Table;
 import dev.shunt.differential.model.View;
@@ -114,6 +115,18 @@ final class Oracle implements AutoCloseable {
         if (whole instanceof Answer.Rows) {
             String lookup = schema.drawLookup(dice, view.name());
             Mismatch.check(view.name(), "in " + lookup, schema, expected, ask(connection, lookup), shunt.apply(lookup));
+        }
+        for (Indexes.Index index : Indexes.of(dice, schema).all()) {
+            for (int reads = 0; reads < 3 && expected.get(index.relation()) instanceof Answer.Rows; reads++) {
+                String read = index.drawRead(dice);
+                Mismatch.check(
+                        index.relation(),
+                        "%s, in %s, with %s".formatted(moment, read, index.sql()),
+                        schema,
+                        expected,
+                        ask(connection, read),
+                        shunt.apply(read));
+            }
         }
     }
 

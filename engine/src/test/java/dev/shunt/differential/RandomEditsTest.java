@@ -36,7 +36,7 @@ class RandomEditsTest {
         Seeds.run(6, (dice, oracle) -> runChain(dice, oracle, true));
     }
 
-    private void runChain(Dice dice, Oracle oracle, boolean changelogs) throws SQLException {
+    void runChain(Dice dice, Oracle oracle, boolean changelogs) throws SQLException {
         Scenario scenario = Scenario.draw(dice, oracle, 5);
         try (var graph = new LocalGraph(dice, oracle, scenario.schema(), changelogs)) {
             graph.epoch(scenario.load(), 0);

@@ -31,7 +31,7 @@ class RandomRebuildsTest {
         assertThat(List.of(finished, restored, withImages)).allMatch(count -> count.get() > 0);
     }
 
-    private void runChain(Dice dice, Oracle oracle) throws SQLException {
+    void runChain(Dice dice, Oracle oracle) throws SQLException {
         Scenario scenario = Scenario.draw(dice, oracle, 5);
         try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
             graph.epoch(scenario.load(), 0);

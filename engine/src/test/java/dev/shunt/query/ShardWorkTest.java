@@ -83,7 +83,8 @@ class ShardWorkTest {
             SELECT id FROM sales WHERE id BETWEEN -2.5 AND 64 ORDER BY id                       | a range of keys
             SELECT id FROM sales ORDER BY -id LIMIT 5                                           | after sorting
             SELECT * FROM lines ORDER BY name DESC, line DESC LIMIT 3000                        | by descending key
-            SELECT * FROM lines ORDER BY name DESC, line LIMIT 30                               | after sorting
+            SELECT * FROM lines ORDER BY name DESC, line LIMIT 30                               | by descending key
+            SELECT CASE WHEN shop = 3 THEN id END AS c FROM sales ORDER BY c LIMIT 30           | after sorting
             SELECT * FROM lines ORDER BY line DESC LIMIT 30                                     | after sorting
             SELECT * FROM lines WHERE name = 'a long shared start 3' AND line > 50 ORDER BY line DESC LIMIT 30 | by descending key
             SELECT * FROM lines WHERE name IN ('a long shared start 3', 'a long shared start 1') ORDER BY line LIMIT 9 | as they are stored

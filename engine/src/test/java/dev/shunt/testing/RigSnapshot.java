@@ -8,8 +8,10 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.ScannedRows;
 import dev.shunt.query.ShardQuery;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
@@ -45,9 +47,14 @@ record RigSnapshot(
     }
 
     private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work) {
+        IntStream asked = flow.source() instanceof Source.Stored(StoreId id)
+                        && store(id).indexOrder().isPresent()
+                ? store(id).shardsOf(keyPrefix, shards.size())
+                : IntStream.range(0, shards.size());
         return new ChainedCursor<>(
-                IntStream.range(0, shards.size()).boxed().toList(),
-                shard -> ShardQuery.open(shards.get(shard), new ShardId(shard), stores::get, flow, keyPrefix, work));
+                asked.boxed().toList(),
+                shard -> ShardQuery.open(
+                        shards.get(shard), new ShardId(shard), stores::get, flow, keyPrefix, work, new ScannedRows()));
     }
 
     @Override
@@ -58,5 +65,15 @@ record RigSnapshot(
     @Override
     public List<SetAside> setAside() {
         return List.of();
+    }
+
+    @Override
+    public List<String> indexesOf(String name) {
+        return currentIndexesOf(name);
+    }
+
+    @Override
+    public int shardCount() {
+        return shards.size();
     }
 }

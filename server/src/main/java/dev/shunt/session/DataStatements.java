@@ -38,8 +38,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -107,14 +109,18 @@ final class DataStatements {
     /** With {@code analyze} it also runs the query, and says how many rows it gave in what time. */
     List<String> explain(Prepared statement, List<Object> parameters, boolean analyze) {
         var lines = new ArrayList<String>();
+        var scanned = new AtomicReference<LongSupplier>();
         long start = System.nanoTime();
         try (RowCursor rows = read(statement, parameters, (query, snapshot) -> {
                     lines.addAll(runner.explain(query, parameters, snapshot));
+                    long earlier = snapshot.rowsScanned();
+                    scanned.set(() -> snapshot.rowsScanned() - earlier);
                     return analyze ? runner.run(query, parameters, snapshot) : Cursors.values(List.of());
                 })
                 .rows()) {
             long count = Stream.generate(rows::next).takeWhile(Objects::nonNull).count();
             if (analyze) {
+                lines.add("Rows scanned: " + scanned.get().getAsLong());
                 lines.add("Rows: " + count);
                 lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - start) / 1e6));
             }
@@ -274,6 +280,7 @@ final class DataStatements {
         Catalog catalog = transaction.currentCatalog();
         return new TreeMap<>(catalog.relations())
                 .entrySet().stream()
+                        .filter(relation -> relation.getValue().index().isEmpty())
                         .map(relation -> new Object[] {
                             relation.getKey(),
                             catalog.tables().containsKey(relation.getKey()) ? "table" : "view",

@@ -14,16 +14,23 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The rows of {@code shunt.relations} and {@code shunt.columns}: one version's names, and the system's own. */
+/** The rows of {@code shunt.relations}, {@code shunt.indexes} and {@code shunt.columns}: one version's names, and the system's own. */
 final class CatalogTables {
     /** {@code liveName} is its name in the live graph, if it is part of that. */
-    private record Entry(
+    record Entry(
             String schema,
             String name,
             String kind,
-            List<Field> fields,
+            List<Field> allFields,
             Optional<TableDefinition> table,
             Optional<String> liveName) {
+        /** Without a row id. */
+        List<Field> fields() {
+            return TableDefinition.isRowId(allFields.getLast().name())
+                    ? allFields.subList(0, allFields.size() - 1)
+                    : allFields;
+        }
+
         Optional<TableDefinition> keyed() {
             return table.filter(definition -> !definition.hasRowId());
         }
@@ -34,19 +41,26 @@ final class CatalogTables {
     }
 
     private final List<Entry> entries = new ArrayList<>();
+    private final Catalog catalog;
 
     /** A held version's tables cannot be written, so they are listed as views. */
     CatalogTables(Catalog catalog) {
-        String held = Catalog.held("");
-        catalog.relations()
-                .forEach((name, readable) -> entries.add(entry(
-                        name,
-                        catalog.table(name).isPresent() ? "table" : "view",
-                        readable.fields(),
-                        catalog.table(name),
-                        !name.startsWith(held))));
+        this.catalog = catalog;
+        catalog.relations().keySet().stream()
+                .filter(name -> !catalog.isIndex(name))
+                .map(this::entry)
+                .forEach(entries::add);
         SystemCatalog.relations()
                 .forEach((name, fields) -> entries.add(entry(name, "system", fields, Optional.empty(), false)));
+    }
+
+    private Entry entry(String name) {
+        return entry(
+                name,
+                catalog.table(name).isPresent() ? "table" : "view",
+                catalog.relations().get(name).fields(),
+                catalog.table(name),
+                !name.startsWith(Catalog.held("")));
     }
 
     /** A name holds its schema before a dot, unless that is public. */
@@ -57,9 +71,7 @@ final class CatalogTables {
                 dot < 0 ? "public" : name.substring(0, dot),
                 name.substring(dot + 1),
                 kind,
-                fields.stream()
-                        .filter(field -> !TableDefinition.isRowId(field.name()))
-                        .toList(),
+                fields,
                 table,
                 Optional.of(name).filter(_ -> live));
     }
@@ -87,14 +99,23 @@ final class CatalogTables {
                         Oids.of(entry.schema, "")));
     }
 
+    Stream<Object[]> indexes() {
+        return Stream.concat(
+                entries.stream().filter(entry -> entry.keyed().isPresent()).map(IndexListing::ofPrimaryKey),
+                catalog.relations().entrySet().stream()
+                        .filter(named -> !named.getKey().startsWith(Catalog.held("")))
+                        .flatMap(named -> named.getValue().index().stream()
+                                .map(index -> IndexListing.of(entry(named.getKey()), index, entry(index.relation())))));
+    }
+
     Stream<Object[]> columns() {
         return entries.stream()
-                .flatMap(
-                        entry -> IntStream.range(0, entry.fields.size()).mapToObj(position -> column(entry, position)));
+                .flatMap(entry ->
+                        IntStream.range(0, entry.fields().size()).mapToObj(position -> column(entry, position)));
     }
 
     private static Object[] column(Entry entry, int position) {
-        Field field = entry.fields.get(position);
+        Field field = entry.fields().get(position);
         Optional<TableDefinition.ColumnDefinition> stored =
                 entry.table.map(table -> table.columns().get(position));
         return ClusterTables.row(

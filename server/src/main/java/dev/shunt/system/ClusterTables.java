@@ -22,6 +22,7 @@ record ClusterTables(CatalogTables listing, Database database, SessionState sess
     List<Object[]> rowsOf(String table) {
         Stream<Object[]> rows = switch (table) {
             case "shunt.relations" -> listing.relations();
+            case "shunt.indexes" -> listing.indexes();
             case "shunt.columns" -> listing.columns();
             case "shunt.definitions" ->
                 ask(MigrationApi.LINEAGE).relations().stream()

@@ -15,7 +15,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_namespace" AS
   UNION
   SELECT schema_oid, schema, 10, NULL, 2615 FROM shunt.relations WHERE live_name <> name AND schema <> 'public';
 
--- A table is stored in the order of its primary key, which is as near to an index as there is.
+-- A table is stored in the order of its primary key, so that is listed as an index.
 CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree' AS amname, 'i' AS amtype,
   'bthandler' AS amhandler, 2601 AS tableoid;
 
@@ -26,10 +26,11 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
     0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
     false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
     NULL::text[] AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
-  FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END, key_oid IS NOT NULL
+  FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END,
+          oid IN (SELECT relation FROM shunt.indexes)
         FROM shunt.relations
         UNION ALL
-        SELECT key_oid, schema, name || '_pkey', 'i', false FROM shunt.relations WHERE key_oid IS NOT NULL)
+        SELECT oid, schema, name, 'i', false FROM shunt.indexes)
     AS r (oid, schema, relname, relkind, has_key)
   JOIN pg_catalog.pg_namespace n ON nspname = schema;
 
@@ -52,9 +53,9 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
     'i' AS attalign, NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions, false AS atthasmissing, NULL AS attmissingval
   FROM (SELECT * FROM shunt.columns
         UNION ALL
-        SELECT key_oid, n, c.name, base_type, type_precision, type_scale, false, NULL
-        FROM shunt.relations r CROSS JOIN shunt.numbers JOIN shunt.columns c ON relation = r.oid
-        WHERE split_part(key_positions, ',', n) = ordinal::text) c
+        SELECT i.oid, n, c.name, base_type, type_precision, type_scale, false, NULL
+        FROM shunt.indexes i CROSS JOIN shunt.numbers JOIN shunt.columns c USING (relation)
+        WHERE split_part(positions, ' ', n) = ordinal::text) c
   JOIN shunt.types t ON sql_name = base_type;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_attrdef" AS
@@ -62,13 +63,15 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_attrdef" AS
   FROM shunt.columns WHERE default_value IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_index" AS
-  SELECT key_oid AS indexrelid, oid AS indrelid, keys AS indnatts, keys AS indnkeyatts, true AS indisunique,
-    true AS indisprimary, false AS indisclustered, true AS indisvalid, false AS indisreplident,
-    true AS indimmediate, false AS indnullsnotdistinct,
-    replace(key_positions, ',', ' ') AS indkey, rtrim(repeat('0 ', keys)) AS indoption,
-    NULL AS indexprs, NULL AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
-  FROM (SELECT *, length(key_positions) - length(replace(key_positions, ',', '')) + 1 AS keys FROM shunt.relations) r
-  WHERE key_oid IS NOT NULL;
+  SELECT oid AS indexrelid, relation AS indrelid, cardinality(columns) AS indnatts, key_width AS indnkeyatts,
+    is_primary AS indisunique, is_primary AS indisprimary, false AS indisclustered, true AS indisvalid, false AS indisreplident,
+    true AS indimmediate, false AS indnullsnotdistinct, positions AS indkey, options AS indoption,
+    NULL AS indexprs, predicate AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
+  FROM shunt.indexes;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_indexes" AS
+  SELECT i.schema AS schemaname, r.name AS tablename, i.name AS indexname, NULL AS tablespace, definition AS indexdef
+  FROM shunt.indexes i JOIN shunt.relations r ON r.oid = relation;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   SELECT key_oid AS oid, name || '_pkey' AS conname, n.oid AS connamespace, 'p' AS contype, false AS condeferrable,

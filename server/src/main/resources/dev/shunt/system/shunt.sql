@@ -5,6 +5,11 @@ CREATE TABLE "shunt.relations" (
   oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, kind TEXT, key_oid BIGINT, key_positions TEXT, key_columns TEXT,
   live_name TEXT, schema_oid BIGINT);
 
+-- With the primary keys. Positions and options are as in pg_index.
+CREATE TABLE "shunt.indexes" (
+  oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, relation BIGINT, is_primary BOOLEAN, key_width INT, positions TEXT,
+  options TEXT, columns TEXT[], predicate TEXT, definition TEXT, live_name TEXT);
+
 CREATE TABLE "shunt.columns" (
   relation BIGINT, ordinal INT, name TEXT, base_type TEXT, type_precision INT, type_scale INT, not_null BOOLEAN,
   default_value TEXT, PRIMARY KEY (relation, ordinal));

@@ -7,8 +7,9 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import java.util.List;
 
-/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. The time zone counts as a view, as it holds no data. */
-public record WrittenDefinition(String name, boolean isView, String path, String sql, int offset, List<String> inputs) {
+/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. An index and the time zone count as views, as they hold no data. */
+public record WrittenDefinition(
+        String name, boolean isView, boolean isIndex, String path, String sql, int offset, List<String> inputs) {
     /** Parses the files, and checks nothing else. */
     public static List<WrittenDefinition> allIn(List<SourceFile> files) {
         return files.stream().flatMap(file -> in(file, files).stream()).toList();
@@ -20,6 +21,7 @@ public record WrittenDefinition(String name, boolean isView, String path, String
                 .map(definition -> new WrittenDefinition(
                         definition.name().text(),
                         !(definition instanceof Definition.Table),
+                        definition instanceof Definition.Index,
                         file.path(),
                         definition.sql(),
                         definition.offset(),

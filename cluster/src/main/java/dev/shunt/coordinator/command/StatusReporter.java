@@ -78,7 +78,10 @@ final class StatusReporter {
                 healthy,
                 state.journal().live().number(),
                 catalog.tables().size(),
-                catalog.relations().size() - catalog.tables().size(),
+                (int) catalog.relations().keySet().stream()
+                                .filter(name -> !catalog.isIndex(name))
+                                .count()
+                        - catalog.tables().size(),
                 term.ledger().committed().position(),
                 term.ledger().latest().point().position(),
                 lagSeconds,

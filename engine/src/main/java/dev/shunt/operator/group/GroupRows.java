@@ -13,6 +13,7 @@ import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reads groups from the trace that says which exist, and looks their other accumulators up. */
 final class GroupRows implements StoreRows {
@@ -46,6 +47,11 @@ final class GroupRows implements StoreRows {
     @Override
     public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
         return state.get(counts.name()).split(range, keyWidth, rows, work);
+    }
+
+    @Override
+    public Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+        return state.get(counts.name()).keyOfLast(rows, range, keyWidth, work);
     }
 
     @Override

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Keeps an index or a check: the rows as they are fed. An index has one part, and a check one for each width of its inputs. */
@@ -133,6 +134,11 @@ public final class IndexOperator implements StoreOperator {
         @Override
         public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
             return part.split(range, keyWidth, rows, work);
+        }
+
+        @Override
+        public Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+            return part.keyOfLast(rows, range, keyWidth, work);
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** The rows of a {@link Source.LookedUp} at one moment, in the order of its facts. A range of it is a range of those. */
@@ -51,6 +52,11 @@ final class LookedUpRows implements StoreRows {
     @Override
     public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
         return facts.split(range, keyWidth, rows, work);
+    }
+
+    @Override
+    public Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+        return facts.keyOfLast(rows, range, keyWidth, work);
     }
 
     @Override

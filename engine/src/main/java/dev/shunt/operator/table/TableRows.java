@@ -15,6 +15,7 @@ import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** A table's stored rows, as its slots. */
 final class TableRows implements StoreRows {
@@ -48,6 +49,11 @@ final class TableRows implements StoreRows {
     @Override
     public List<PositionRange> split(PositionRange range, int keyWidth, long rows, WorkContext work) {
         return stored.split(range, keyWidth, rows, work);
+    }
+
+    @Override
+    public Optional<byte[]> keyOfLast(int rows, PositionRange range, int keyWidth, WorkContext work) {
+        return stored.keyOfLast(rows, range, keyWidth, work);
     }
 
     @Override

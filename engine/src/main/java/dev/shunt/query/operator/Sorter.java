@@ -1,9 +1,11 @@
 package dev.shunt.query.operator;
 
 import dev.shunt.algebra.SortKey;
+import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -36,6 +38,31 @@ public final class Sorter implements RowCursor {
     public void close() {
         input.close();
         memory.releaseAll();
+    }
+
+    /** Of rows that come in this order: so many, and all that tie with the last of those. */
+    public static RowCursor withTies(RowCursor input, List<SortKey> order, long wanted) {
+        var keys = new RowFunction(SortKey.values(order));
+        return new RowCursor() {
+            private long given;
+            private byte[] last;
+
+            @Override
+            public Object[] next() {
+                Object[] row = input.next();
+                if (row == null || ++given < wanted) {
+                    return row;
+                }
+                byte[] key = KeyCodec.encode(keys.apply(row));
+                last = given == wanted ? key : last;
+                return Arrays.equals(key, last) ? row : null;
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
     }
 
     Keyed nextKeyed() {

@@ -14,7 +14,9 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +44,12 @@ final class KeyPrefixes {
         var finder = new KeyPrefixes();
         switch (flow.source()) {
             case Source.Unit _, Source.FedValues _ -> {}
-            case Source.Stored(StoreId store) ->
+            case Source.Stored(StoreId store) -> {
                 finder.addStored(flow.filter(), stores.apply(store).keyColumns());
+                if (stores.apply(store).indexOrder().isPresent()) {
+                    Expressions.conjuncts(flow.filter()).forEach(finder::restrictByTest);
+                }
+            }
             case Source.LookedUp lookedUp -> {
                 finder.addSide(
                         lookedUp.rows(), stores.apply(lookedUp.rows().store()).keyColumns(), 0);
@@ -93,6 +99,17 @@ final class KeyPrefixes {
         var finder = new KeyPrefixes();
         finder.addStored(expression, store.keyColumns());
         return finder.keyPartOf(expression);
+    }
+
+    /** The same, if the expression also is NULL only where that column is, and the store has its values in their order. */
+    static Optional<KeyPart> sortedAs(Expression expression, Store store) {
+        return keyPartOf(expression, store).filter(part -> part.type().kind().hasOrderedKeys() && !hasCase(expression));
+    }
+
+    private static boolean hasCase(Expression expression) {
+        return expression instanceof Call call
+                && (call.function() == Function.CASE
+                        || call.arguments().stream().anyMatch(KeyPrefixes::hasCase));
     }
 
     /** Stores do not know their types, so they are taken from the expression that uses the columns. */
@@ -146,7 +163,25 @@ final class KeyPrefixes {
         for (Expression candidate : candidates) {
             asStored(((Constant) candidate).value(), part.get().type()).ifPresent(values::add);
         }
-        allowedValues.computeIfAbsent(part.get().position(), _ -> values).retainAll(values);
+        allow(part.get(), values);
+    }
+
+    /** {@code a IS NULL}, {@code a} and {@code NOT a} each leave one value. */
+    private void restrictByTest(Expression predicate) {
+        Expression tested = predicate;
+        Boolean value = true;
+        if (predicate instanceof Call call
+                && (call.function() == Function.IS_NULL || call.function() == Function.NOT)) {
+            tested = call.argument(0);
+            value = call.function() == Function.NOT ? false : null;
+        }
+        if (tested instanceof Column column && keyParts.containsKey(column.index())) {
+            allow(keyParts.get(column.index()), new HashSet<>(Collections.singleton(value)));
+        }
+    }
+
+    private void allow(KeyPart part, Set<Object> values) {
+        allowedValues.computeIfAbsent(part.position(), _ -> values).retainAll(values);
     }
 
     private List<List<Object>> prefixes() {

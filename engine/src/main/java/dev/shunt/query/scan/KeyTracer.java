@@ -53,6 +53,7 @@ final class KeyTracer {
         return switch (flow.source()) {
             case Source.Unit _ -> Optional.of(direct);
             case Source.FedValues _ -> Optional.empty();
+            case Source.Stored(StoreId id) when snapshot.store(id).indexOrder().isPresent() -> Optional.of(direct);
             case Source.Stored(StoreId id) ->
                 covering(direct, id)
                         .or(() -> trace(

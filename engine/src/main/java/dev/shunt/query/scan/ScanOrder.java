@@ -1,5 +1,6 @@
 package dev.shunt.query.scan;
 
+import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.database.ShardWork;
@@ -9,29 +10,16 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
-import dev.shunt.value.KeyCodec;
-import dev.shunt.value.Type;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
-/** What follows from the order in which a shard keeps a table or groups: that of the key, with NULL last. */
+/** What follows from the order in which a shard keeps a table, groups or the store of a CREATE INDEX. */
 public final class ScanOrder {
-    /** The kinds whose keys are known to compare as their values do. */
-    private static final Set<Type.Kind> ORDERED = Set.of(
-            Type.Kind.BOOLEAN,
-            Type.Kind.SMALLINT,
-            Type.Kind.INT,
-            Type.Kind.BIGINT,
-            Type.Kind.NUMERIC,
-            Type.Kind.TEXT,
-            Type.Kind.VARCHAR,
-            Type.Kind.DATE,
-            Type.Kind.TIMESTAMP);
+    /** A way to scan, in which the rows come sorted by the first {@code keys} of some order's keys. */
+    public record Served(ShardWork.Order direction, int keys) {}
 
     private final Flow flow;
     private final Store store;
@@ -41,11 +29,19 @@ public final class ScanOrder {
         this.store = store;
     }
 
-    /** Empty unless the flow reads a table or groups. */
-    public static Optional<ScanOrder> of(Flow flow, java.util.function.Function<StoreId, Store> stores) {
-        return Optional.of(flow.source())
-                .map(source -> source instanceof Source.Stored(StoreId id) ? stores.apply(id) : null)
-                .filter(store -> store instanceof Store.Table || store instanceof Store.Groups)
+    /** Empty unless the flow goes through such a store, with or without lookups. */
+    public static Optional<ScanOrder> of(Flow flow, Function<StoreId, Store> stores) {
+        Optional<StoreId> scanned = switch (flow.source()) {
+            case Source.Stored(StoreId id) -> Optional.of(id);
+            case Source.LookedUp lookedUp ->
+                Optional.of(lookedUp.rows().store())
+                        .filter(_ -> Referrals.of(flow, stores).isEmpty());
+            case Source.Unit _, Source.FedValues _, Source.Joined _ -> Optional.empty();
+        };
+        return scanned.map(stores)
+                .filter(store -> store instanceof Store.Table
+                        || store instanceof Store.Groups
+                        || store.indexOrder().isPresent())
                 .map(store -> new ScanOrder(flow, store));
     }
 
@@ -54,85 +50,62 @@ public final class ScanOrder {
     }
 
     /**
-     * The way to scan so that the rows under one prefix come in this order, if there is one.
+     * The way to scan so that the rows under one prefix come in this order, or in a beginning of it.
      *
      * @param order over the flow's columns
      */
-    Optional<ShardWork.Order> serving(List<SortKey> order, int prefixLength) {
-        var descending = new HashSet<Boolean>();
+    Optional<Served> serving(List<SortKey> order, int prefixLength) {
+        var directions = EnumSet.of(ShardWork.Order.ASCENDING, ShardWork.Order.DESCENDING);
         int next = prefixLength;
-        for (SortKey key : order) {
-            if (next == store.keyColumns().size()) {
+        int keys = 0;
+        for (; keys < order.size(); keys++) {
+            if (next == store.keyColumns().size() && store.indexOrder().isEmpty()) {
+                continue;
+            }
+            SortKey key = order.get(keys);
+            int position = KeyPrefixes.sortedAs(overStore(Expressions.substitute(key.value(), flow.columns())), store)
+                    .map(KeyPrefixes.KeyPart::position)
+                    .orElse(Integer.MAX_VALUE);
+            if (position < next) {
+                continue;
+            }
+            Optional<ShardWork.Order> needed =
+                    position == next ? directionFor(key, position).filter(directions::contains) : Optional.empty();
+            if (needed.isEmpty()) {
                 break;
             }
-            Optional<KeyPrefixes.KeyPart> part = orderedPart(Expressions.substitute(key.value(), flow.columns()));
-            if (part.isEmpty() || part.get().position() > next) {
-                return Optional.empty();
-            }
-            if (part.get().position() == next) {
-                // No key of a table is NULL.
-                if (store instanceof Store.Groups && key.nullsFirst() != key.descending()) {
-                    return Optional.empty();
-                }
-                descending.add(key.descending());
-                next++;
-            }
+            directions.retainAll(Set.of(needed.get()));
+            next++;
         }
-        return descending.size() > 1
-                ? Optional.empty()
-                : Optional.of(descending.contains(true) ? ShardWork.Order.DESCENDING : ShardWork.Order.ASCENDING);
-    }
-
-    /** No row outside it passes the flow's filter, by what that says of the first key column after the prefix. */
-    public PositionRange range(List<Object> keyPrefix) {
-        PositionRange range = PositionRange.within(KeyCodec.encode(keyPrefix));
-        for (Expression conjunct : Expressions.conjuncts(flow.filter())) {
-            if (conjunct instanceof Expression.Call call && call.function().comparison()) {
-                range = narrowed(range, keyPrefix, call);
-            }
-        }
-        return range;
-    }
-
-    private PositionRange narrowed(PositionRange range, List<Object> keyPrefix, Expression.Call comparison) {
-        boolean mirrored = comparison.argument(0) instanceof Expression.Constant;
-        Optional<Object> bound = comparison.argument(mirrored ? 0 : 1) instanceof Expression.Constant constant
-                ? orderedPart(comparison.argument(mirrored ? 1 : 0))
-                        .filter(part -> part.position() == keyPrefix.size())
-                        .flatMap(part -> KeyPrefixes.asStored(constant.value(), part.type()))
+        return keys == order.size() || next > prefixLength
+                ? Optional.of(new Served(directions.iterator().next(), keys))
                 : Optional.empty();
-        Function operator = comparison.function();
-        if (bound.isEmpty() || operator == Function.EQUAL || operator == Function.NOT_EQUAL) {
-            return range;
-        }
-        var values = new ArrayList<>(keyPrefix);
-        values.add(bound.get());
-        byte[] at = KeyCodec.encode(values);
-        boolean upper = (operator == Function.LESS || operator == Function.LESS_OR_EQUAL) != mirrored;
-        boolean strict = operator == Function.LESS || operator == Function.GREATER;
-        // No value's first byte is the greatest, so what lies beyond it still has the prefix.
-        byte[] edge = upper == strict ? at : beyond(at);
-        if (upper) {
-            return range.end().length > 0 && Arrays.compareUnsigned(edge, range.end()) >= 0
-                    ? range
-                    : range.before(edge);
-        }
-        return Arrays.compareUnsigned(edge, range.start()) > 0 ? range.from(edge) : range;
     }
 
-    /** The least key beyond all those that start with this one. */
-    private static byte[] beyond(byte[] key) {
-        int last = key.length - 1;
-        while (key[last] == -1) {
-            last--;
-        }
-        byte[] next = Arrays.copyOf(key, last + 1);
-        next[last]++;
-        return next;
+    private Optional<ShardWork.Order> directionFor(SortKey key, int position) {
+        IndexOrder.Direction stored = KeyRanges.directionOf(store, position);
+        boolean backwards = key.descending() != stored.descending();
+        // No key of a table is NULL.
+        return store instanceof Store.Table || backwards == (key.nullsFirst() != stored.nullsFirst())
+                ? Optional.of(backwards ? ShardWork.Order.DESCENDING : ShardWork.Order.ASCENDING)
+                : Optional.empty();
     }
 
-    private Optional<KeyPrefixes.KeyPart> orderedPart(Expression expression) {
-        return KeyPrefixes.keyPartOf(expression, store)
-                .filter(part -> ORDERED.contains(part.type().kind()));
+    /** No row outside it passes the flow's filter. */
+    public PositionRange range(List<Object> keyPrefix) {
+        return new KeyRanges(store).of(overStore(flow.filter()), keyPrefix);
+    }
+
+    /** What is looked up becomes a column that the store does not have. */
+    private Expression overStore(Expression overSource) {
+        if (!(flow.source() instanceof Source.LookedUp lookedUp)) {
+            return overSource;
+        }
+        List<Expression> own = lookedUp.rows().columns();
+        return Expressions.replaceLeaves(overSource, leaf -> switch (leaf) {
+            case Expression.Column column when column.index() < own.size() -> own.get(column.index());
+            case Expression.Column column -> new Expression.Column(Integer.MAX_VALUE, column.type());
+            case Expression _ -> leaf;
+        });
     }
 }

@@ -145,18 +145,61 @@ public final class ShardRead implements RowCursor {
      *
      * @param order over this read's columns
      */
-    public Optional<ShardWork.Order> serving(List<SortKey> order) {
-        List<Optional<ShardWork.Order>> ways = flows.stream()
-                .map(flow -> ScanOrder.of(flow, snapshot::store)
-                        .flatMap(keys -> keys.serving(
-                                order,
-                                KeyPrefixes.of(flow, snapshot::store).stream()
-                                        .mapToInt(List::size)
-                                        .min()
-                                        .orElse(0))))
+    public Optional<ScanOrder.Served> serving(List<SortKey> order) {
+        List<Optional<ScanOrder.Served>> ways = flows.stream()
+                .map(flow ->
+                        ScanOrder.of(flow, snapshot::store).flatMap(keys -> keys.serving(order, fixedColumns(flow))))
                 .distinct()
                 .toList();
         return ways.size() == 1 ? ways.getFirst() : Optional.empty();
+    }
+
+    /** How many leading key columns the filter leaves only a few values of. */
+    public int fixedColumns() {
+        return flows.stream().mapToInt(this::fixedColumns).min().orElse(0);
+    }
+
+    private int fixedColumns(Flow flow) {
+        return KeyPrefixes.of(flow, snapshot::store).stream()
+                .mapToInt(List::size)
+                .min()
+                .orElse(0);
+    }
+
+    /** Whether the filter bounds the key column after those. */
+    public boolean isBounded() {
+        return flows.stream().allMatch(flow -> isBounded(flow, KeyPrefixes.of(flow, snapshot::store)));
+    }
+
+    private boolean isBounded(Flow flow, List<List<Object>> prefixes) {
+        return ScanOrder.of(flow, snapshot::store).stream()
+                .flatMap(keys -> prefixes.stream().limit(1).map(keys::range))
+                .anyMatch(range -> range.end().length > 0 || range.start().length > range.prefix().length);
+    }
+
+    /** Whether the filter names whole keys of a table or groups, so that nothing could find the rows sooner. */
+    public boolean isByKey() {
+        return flows.stream().allMatch(flow -> {
+            int keyWidth = ScanOrder.of(flow, snapshot::store)
+                    .map(keys -> keys.store().keyColumns().size())
+                    .orElse(Integer.MAX_VALUE);
+            return KeyPrefixes.of(flow, snapshot::store).stream().allMatch(prefix -> prefix.size() >= keyWidth);
+        });
+    }
+
+    /** Over how many shards a hash of each row's whole key spreads the rows. It is 1 if that is not how they lie. */
+    public int evenSpread() {
+        if (flows.size() != 1) {
+            return 1;
+        }
+        return ScanOrder.of(flows.getFirst(), snapshot::store)
+                .map(ScanOrder::store)
+                .filter(store -> store.partitionWidth() == store.keyColumns().size())
+                .flatMap(store -> KeyPrefixes.of(flows.getFirst(), snapshot::store).stream()
+                        .findFirst()
+                        .map(prefix -> (int)
+                                store.shardsOf(prefix, snapshot.shardCount()).count()))
+                .orElse(1);
     }
 
     /** Has the shards do some work on these rows. {@code instead} does as much here, where a snapshot cannot have it done. */
@@ -180,17 +223,14 @@ public final class ShardRead implements RowCursor {
     }
 
     /** For EXPLAIN: a line for each flow, on how its rows are found. */
-    public List<String> describe() {
+    public List<String> describe(boolean stopsEarly) {
         return flows.stream()
                 .map(flow -> {
                     List<List<Object>> prefixes = prefixes(flow);
                     String how = prefixes.stream().anyMatch(List::isEmpty)
-                            ? "all rows"
+                            ? (stopsEarly ? "until it has enough" : "all rows")
                             : "lookups by key: " + prefixes.size();
-                    boolean bounded = ScanOrder.of(flow, snapshot::store).stream()
-                            .flatMap(keys -> prefixes.stream().limit(1).map(keys::range))
-                            .anyMatch(range -> range.end().length > 0 || range.start().length > range.prefix().length);
-                    return (bounded ? "a range of keys" : how)
+                    return (isBounded(flow, prefixes) ? "a range of keys" : how)
                             + (flow.source() instanceof Source.Joined ? ", of a join that is computed on read" : "");
                 })
                 .toList();

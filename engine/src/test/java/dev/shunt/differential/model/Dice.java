@@ -13,6 +13,7 @@ public final class Dice {
     private final SplittableRandom random;
     private final long seed;
     private int names;
+    private boolean indexes;
 
     public Dice(long seed) {
         this.seed = seed;
@@ -30,6 +31,16 @@ public final class Dice {
     /** Every fourth seed draws mostly stars and snowflakes: many joins, each on a whole key. */
     boolean joinsByKeys() {
         return seed % 4 == 2;
+    }
+
+    /** From now on, the graphs of this run have {@link Indexes}. */
+    public Dice withIndexes() {
+        indexes = true;
+        return this;
+    }
+
+    boolean drawsIndexes() {
+        return indexes;
     }
 
     public long seed() {

@@ -27,4 +27,9 @@ record BorrowedSnapshot(Snapshot base) implements SnapshotOver {
     public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
         return base.scan(flow, keyPrefix, work);
     }
+
+    @Override
+    public List<String> indexesOf(String name) {
+        return base.indexesOf(name);
+    }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.session.transaction;
 
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -79,6 +80,21 @@ final class OwnWritesSnapshot implements SnapshotOver {
             return new PatchedScan(storeByAlias.get(id), flow, keyPrefix);
         }
         return committed.scan(flow, keyPrefix);
+    }
+
+    /** No index has the transaction's own rows. */
+    @Override
+    public List<String> indexesOf(String name) {
+        return catalog.relations().get(name).stores().anyMatch(storeByAlias::containsKey)
+                ? List.of()
+                : committed.indexesOf(name);
+    }
+
+    @Override
+    public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
+        return flow.source().stores().anyMatch(storeByAlias::containsKey)
+                ? Optional.empty()
+                : committed.scan(flow, keyPrefix, work);
     }
 
     /** The committed rows whose keys the transaction has not changed, then its own rows. A table's row counts once. */

@@ -46,6 +46,16 @@ interface SnapshotOver extends Snapshot {
     }
 
     @Override
+    default int shardCount() {
+        return base().shardCount();
+    }
+
+    @Override
+    default long rowsScanned() {
+        return base().rowsScanned();
+    }
+
+    @Override
     default void close() {
         base().close();
     }

@@ -126,6 +126,15 @@ public final class DefinitionParser {
                 || tokens.accept("create", "or", "replace", "view")) {
             return view(newName(), start);
         }
+        if (tokens.accept("create", "index")) {
+            return IndexParser.parse(tokens, start);
+        }
+        if (tokens.sees("create", "unique", "index")) {
+            throw new SourceError(
+                    start,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "CREATE UNIQUE INDEX is not supported: a write is committed before it reaches an index, so only a primary key is enforced. Leave out UNIQUE");
+        }
         if (!tokens.seesAny(Keywords.COMMANDS)) {
             throw tokens.unexpected();
         }
@@ -140,7 +149,7 @@ public final class DefinitionParser {
                 start,
                 SqlState.FEATURE_NOT_SUPPORTED,
                 command.toString().toUpperCase(Locale.ROOT)
-                        + " is not supported: a graph holds tables, views, schemas, comments and its time zone");
+                        + " is not supported: a graph holds tables, views, indexes, schemas, comments and its time zone");
     }
 
     private Name newName() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Parses CREATE INDEX, also as pg_dump writes it. */
 final class IndexParser {
@@ -50,7 +51,7 @@ final class IndexParser {
         OptionalInt spread = tokens.accept("with") ? tokens.parenthesized(() -> spread(tokens)) : OptionalInt.empty();
         tokens.refuse("tablespace");
         Optional<Expr> predicate = tokens.after("where", queries.terms()::term);
-        Name own = given.orElseGet(() -> new Name(start, defaultName(relation.getLast(), key)));
+        Name own = given.orElseGet(() -> new Name(start, defaultName(relation.getLast(), key, included)));
         Name name = new Name(
                 own.offset(),
                 Tokens.joined(Lists.concatenate(relation.subList(0, relation.size() - 1), List.of(own)))
@@ -94,13 +95,13 @@ final class IndexParser {
         return OptionalInt.of(Integer.parseInt(value.text()));
     }
 
-    private static String defaultName(Name relation, List<Ordering> key) {
-        return key.stream()
-                .map(column -> switch (Expr.Collated.strip(column.value())) {
-                    case Expr.Reference reference -> reference.column();
-                    case Expr.Invocation call -> call.name();
-                    case Expr _ -> "expr";
-                })
+    private static String defaultName(Name relation, List<Ordering> key, List<Name> included) {
+        Stream<String> parts = key.stream().map(column -> switch (Expr.Collated.strip(column.value())) {
+            case Expr.Reference reference -> reference.column();
+            case Expr.Invocation call -> call.name();
+            case Expr _ -> "expr";
+        });
+        return Stream.concat(parts, included.stream().map(Name::text))
                 .collect(Collectors.joining("_", relation.text() + "_", "_idx"));
     }
 }
