@@ -7,7 +7,6 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.Lineage;
 import dev.shunt.planner.GraphVersion;
-import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
@@ -90,7 +89,7 @@ public final class Outline {
                 view.name(),
                 new Entry(
                         relation(view.name(), view.inputs(), columns, List.copyOf(trace.rows())),
-                        ViewDigest.rowsOf(view),
+                        view.rowsId(),
                         identities));
     }
 

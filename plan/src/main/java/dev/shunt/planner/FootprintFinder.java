@@ -29,6 +29,10 @@ import java.util.stream.Stream;
  * plans would overlap there. A swap beside other migrations frees such state by itself.
  */
 final class FootprintFinder {
+    private record Release(GraphVersion before, GraphVersion after) {}
+
+    private static volatile Release lastRelease = new Release(GraphVersion.EMPTY, GraphVersion.EMPTY);
+
     private final GraphVersion live;
     private final GraphVersion released;
     private final Map<StoreId, Store> liveStores;
@@ -39,7 +43,7 @@ final class FootprintFinder {
 
     FootprintFinder(GraphVersion live, Plan plan) {
         this.live = live;
-        released = live.retainsPrior() ? live.released() : live;
+        released = withoutRetained(live);
         liveStores = live.dataflow().storesById();
         plans = Stream.concat(Stream.of(plan), plan.rebuild().map(Rebuild::restoration).stream())
                 .toList();
@@ -47,6 +51,17 @@ final class FootprintFinder {
                 .flatMap(each -> Stream.of(each.transition(), each.next().dataflow()))
                 .map(Dataflow::storesById)
                 .toList();
+    }
+
+    /** The last is remembered, so that it can be asked for ahead of a plan. */
+    @SuppressWarnings("ReferenceEquality")
+    static GraphVersion withoutRetained(GraphVersion live) {
+        Release last = lastRelease;
+        if (last.before != live) {
+            last = new Release(live, live.retainsPrior() ? live.released() : live);
+            lastRelease = last;
+        }
+        return last.after;
     }
 
     PlanFootprint find(Set<String> edited) {

@@ -15,6 +15,7 @@ import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** Plans changes to the graph. A plan depends only on the arguments, but for the time at which a new clock starts. Safe from any thread. */
@@ -32,6 +34,11 @@ public final class Planner {
     private final GraphReader reader;
     private final GraphNormalizer normalizer;
     private final Precautions precautions;
+
+    /** What {@link #prepareFor} has made, until one plan takes it. */
+    private final AtomicReference<Prepared> prepared = new AtomicReference<>();
+
+    private record Prepared(GraphVersion version, LiveState state) {}
 
     public Planner() {
         this(new GraphReader(), new GraphNormalizer(), Precautions.NONE);
@@ -54,6 +61,15 @@ public final class Planner {
         Set<Identity> stored = Planning.storedIn(live);
         normalizer.normalize(
                 live.catalog().tables(), graph.graph().views(), new SharedGroups(stored::contains), Set.of());
+        prepared.set(new Prepared(live, stateOf(live)));
+        FootprintFinder.withoutRetained(live);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing versions would cost much of what is saved.
+    private LiveState stateOf(GraphVersion version) {
+        return prepared.getAndSet(null) instanceof Prepared ahead && ahead.version == version
+                ? ahead.state
+                : new LiveState(version.catalog(), version.dataflow(), version.labels());
     }
 
     /** The definitions in some files. For the files that were last planned, nothing is parsed again. */
@@ -111,7 +127,7 @@ public final class Planner {
                                 precautions,
                                 Set.of(),
                                 firstFreeNumber)
-                        .plan(sources));
+                        .plan(sources, stateOf(bare)));
         return withOutputs(bare, plan, Set.of());
     }
 
@@ -140,7 +156,7 @@ public final class Planner {
                                     precautions,
                                     stopping,
                                     firstFreeNumber)
-                            .plan(desired));
+                            .plan(desired, stateOf(live)));
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(

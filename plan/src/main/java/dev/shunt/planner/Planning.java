@@ -89,8 +89,7 @@ final class Planning {
                 !stopping.isEmpty() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
     }
 
-    Plan plan(List<SourceFile> sources) {
-        var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
+    Plan plan(List<SourceFile> sources, LiveState state) {
         var reach = new Reach(live, state.labels(), base.tables(), views);
         Set<String> neighbours = designsAll ? reach.all() : reach.neighbours();
         if (!designsAll && !reach.dropsAny() && 2 * reach.changed().size() < neighbours.size()) {
@@ -212,7 +211,7 @@ final class Planning {
 
     private boolean isEdited(NormalView view) {
         ViewDigest before = live.views().get(view.name());
-        return before == null || !before.isOf(view.definition());
+        return before == null || !before.text().equals(view.textId());
     }
 
     private Set<String> withDescendants(Predicate<NormalView> isChosen) {
@@ -229,7 +228,7 @@ final class Planning {
         var names = new HashSet<String>();
         for (NormalView view : normal) {
             ViewDigest before = live.views().get(view.name());
-            if (before != null && !before.rows().equals(ViewDigest.rowsOf(view))) {
+            if (before != null && !before.rows().equals(view.rowsId())) {
                 names.add(view.name());
             }
         }
@@ -240,7 +239,7 @@ final class Planning {
         var changes = new HashMap<String, ViewChange>();
         for (NormalView view : views) {
             ViewDigest before = live.views().get(view.name());
-            if (before != null && !before.columns().equals(ViewDigest.columnsOf(view))) {
+            if (before != null && !before.columns().equals(view.columnsId())) {
                 changes.put(view.name(), ViewChange.COLUMNS);
             }
         }

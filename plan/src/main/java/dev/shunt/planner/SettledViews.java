@@ -63,7 +63,7 @@ final class SettledViews {
             if (digest != null && untouched.containsAll(view.inputs())) {
                 if (isAsBuilt.test(view)) {
                     untouched.add(view.name());
-                } else if (digest.isOf(view.definition())) {
+                } else if (digest.text().equals(view.textId())) {
                     return true;
                 }
             }

@@ -23,12 +23,20 @@ public final class Clock {
     }
 
     public static boolean isIn(Expression expression) {
-        return readers(expression).findAny().isPresent();
+        if (!(expression instanceof Call call)) {
+            return false;
+        }
+        for (int i = 0; i < call.arguments().size(); i++) {
+            if (isIn(call.argument(i))) {
+                return true;
+            }
+        }
+        return call.function() == Function.CLOCK;
     }
 
     /** Whether it follows from the time alone. */
     public static boolean decides(Expression expression) {
-        return isIn(expression) && Expressions.columns(expression).isEmpty();
+        return Expressions.firstColumn(expression) < 0 && isIn(expression);
     }
 
     /** The views whose calls are in the expression. */

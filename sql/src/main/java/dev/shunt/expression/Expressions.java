@@ -51,9 +51,29 @@ public final class Expressions {
         return columns;
     }
 
+    /** The index of the leftmost column, or -1 if there is none. */
+    public static int firstColumn(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return expression instanceof Column column ? column.index() : -1;
+        }
+        int first = -1;
+        for (int i = 0; first < 0 && i < call.arguments().size(); i++) {
+            first = firstColumn(call.argument(i));
+        }
+        return first;
+    }
+
     /** Puts the given expressions in place of the columns with their positions. */
     public static Expression substitute(Expression expression, List<? extends Expression> columns) {
         return replaceLeaves(expression, leaf -> leaf instanceof Column column ? columns.get(column.index()) : leaf);
+    }
+
+    public static List<Expression> each(List<Expression> expressions, UnaryOperator<Expression> rewrite) {
+        var rewritten = new Expression[expressions.size()];
+        for (int i = 0; i < rewritten.length; i++) {
+            rewritten[i] = rewrite.apply(expressions.get(i));
+        }
+        return List.of(rewritten);
     }
 
     public static Expression shift(Expression expression, int offset) {
@@ -61,11 +81,13 @@ public final class Expressions {
     }
 
     public static Expression remap(Expression expression, IntUnaryOperator newIndex) {
-        return replaceLeaves(
-                expression,
-                leaf -> leaf instanceof Column(int index, Type type)
-                        ? new Column(newIndex.applyAsInt(index), type)
-                        : leaf);
+        return replaceLeaves(expression, leaf -> {
+            if (!(leaf instanceof Column column)) {
+                return leaf;
+            }
+            int index = newIndex.applyAsInt(column.index());
+            return index == column.index() ? leaf : new Column(index, column.type());
+        });
     }
 
     /** Each value must be of its parameter's type. */
@@ -129,16 +151,23 @@ public final class Expressions {
         return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT;
     }
 
-    /** Rewrites each column, constant and parameter. */
+    /** Rewrites each column, constant and parameter. What stays as it is, is shared. */
+    @SuppressWarnings("ReferenceEquality")
     public static Expression replaceLeaves(Expression expression, UnaryOperator<Expression> replacement) {
         if (!(expression instanceof Call call)) {
             return replacement.apply(expression);
         }
-        var arguments = new Expression[call.arguments().size()];
-        for (int i = 0; i < arguments.length; i++) {
-            arguments[i] = replaceLeaves(call.argument(i), replacement);
+        List<Expression> before = call.arguments();
+        Expression[] after = null;
+        for (int i = 0; i < before.size(); i++) {
+            Expression argument = before.get(i);
+            Expression replaced = replaceLeaves(argument, replacement);
+            if (replaced != argument) {
+                after = after == null ? before.toArray(new Expression[before.size()]) : after;
+                after[i] = replaced;
+            }
         }
-        return new Call(call.function(), List.of(arguments), call.type());
+        return after == null ? call : new Call(call.function(), List.of(after), call.type());
     }
 
     private static void collectColumns(Expression expression, BitSet columns) {

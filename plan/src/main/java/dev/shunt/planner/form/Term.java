@@ -63,7 +63,55 @@ public sealed interface Term extends Identity.Bearer {
         }
     }
 
-    record Call(Function function, List<Term> arguments, Type type, int size, Identity id) implements Term {
+    /** It remembers what has been found out about it, as the same large terms are asked about again and again. */
+    final class Call implements Term {
+        private final Function function;
+        private final List<Term> arguments;
+        private final Type type;
+        private final int size;
+        private final Identity id;
+
+        // Each is null until it is asked for. Threads that race find the same.
+        List<Leaf> leaves;
+        Boolean neverNull;
+        OptionalInt scale;
+
+        public Call(Function function, List<Term> arguments, Type type, int size, Identity id) {
+            this.function = function;
+            this.arguments = arguments;
+            this.type = type;
+            this.size = size;
+            this.id = id;
+        }
+
+        public Function function() {
+            return function;
+        }
+
+        public List<Term> arguments() {
+            return arguments;
+        }
+
+        @Override
+        public Type type() {
+            return type;
+        }
+
+        @Override
+        public int size() {
+            return size;
+        }
+
+        @Override
+        public Identity id() {
+            return id;
+        }
+
+        @Override
+        public String toString() {
+            return function + arguments.toString();
+        }
+
         public Term argument(int position) {
             return arguments.get(position);
         }

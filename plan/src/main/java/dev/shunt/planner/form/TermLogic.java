@@ -45,8 +45,15 @@ public final class TermLogic {
         if (term instanceof Leaf leaf) {
             return leaf.neverNull();
         }
+        if (term instanceof Term.Call call && call.neverNull instanceof Boolean known) {
+            return known;
+        }
         var logic = new TermLogic(term);
-        return Facts.neverNull(logic.numbered(term), logic::isNeverNull);
+        boolean found = Facts.neverNull(logic.numbered(term), logic::isNeverNull);
+        if (term instanceof Term.Call call) {
+            call.neverNull = found;
+        }
+        return found;
     }
 
     /** The number of decimals, if every value has the same. */
@@ -54,9 +61,16 @@ public final class TermLogic {
         if (term instanceof Leaf leaf) {
             return leaf.scale();
         }
+        if (term instanceof Term.Call call && call.scale instanceof OptionalInt known) {
+            return known;
+        }
         var logic = new TermLogic(term);
-        return Facts.scale(
+        OptionalInt found = Facts.scale(
                 logic.numbered(term), column -> logic.leaves.get(column).scale());
+        if (term instanceof Term.Call call) {
+            call.scale = found;
+        }
+        return found;
     }
 
     /** False where equal values can be told apart: 1.0 and 1.00, 0 and -0, 1 day and 24 hours. */

@@ -19,6 +19,9 @@ public final class Terms {
     public static final Term ZERO = literal(0L, Type.BIGINT);
     public static final Term ONE = literal(1L, Type.BIGINT);
 
+    /** The leaves of a term of up to this size are not worth remembering. */
+    private static final int SMALL = 8;
+
     private Terms() {}
 
     public static Literal literal(Object value, Type type) {
@@ -129,9 +132,18 @@ public final class Terms {
             switch (term) {
                 case Leaf leaf -> leaves.add(leaf);
                 case Literal _ -> {}
-                case Call call -> collectLeaves(call.arguments(), leaves);
+                case Call call -> collectLeaves(call.size() > SMALL ? leavesOf(call) : call.arguments(), leaves);
             }
         }
+    }
+
+    private static List<Leaf> leavesOf(Call call) {
+        List<Leaf> found = call.leaves;
+        if (found == null) {
+            found = List.copyOf(leaves(call.arguments()));
+            call.leaves = found;
+        }
+        return found;
     }
 
     public static Term replaceLeaves(Term term, java.util.function.Function<Leaf, Term> replacement) {

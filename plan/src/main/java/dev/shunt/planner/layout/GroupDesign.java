@@ -20,6 +20,7 @@ import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,9 @@ public final class GroupDesign implements Design {
     private final Cell first;
     private final List<Column> columns = new ArrayList<>();
     private final Map<Identity, Integer> positions = new HashMap<>();
+    /** By object, as equal attributes may differ in their types. */
+    private final IdentityHashMap<Attribute, Expression> readings = new IdentityHashMap<>();
+
     private boolean written;
 
     GroupDesign(Blueprint blueprint, Atom.Group group, GroupKey key, StoreId placeholder) {
@@ -106,6 +110,15 @@ public final class GroupDesign implements Design {
     }
 
     Expression read(Attribute attribute) {
+        Expression reading = readings.get(attribute);
+        if (reading == null) {
+            reading = readAnew(attribute);
+            readings.put(attribute, reading);
+        }
+        return reading;
+    }
+
+    private Expression readAnew(Attribute attribute) {
         return StoredColumns.read(
                 switch (attribute) {
                     case Attribute.Passed passed -> constant(passed.term());

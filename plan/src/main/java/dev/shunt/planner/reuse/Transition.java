@@ -51,6 +51,8 @@ public final class Transition {
 
     private final Map<String, List<Edge>> readers;
     private final Map<String, List<Edge>> routedReaders = new HashMap<>();
+    private final Map<String, List<Flow>> flows = new HashMap<>();
+
     /** For each copy, demand and referrers, the first view that needs it. */
     private final Map<StoreId, String> viewsOfCopies = new HashMap<>();
 
@@ -271,7 +273,8 @@ public final class Transition {
 
     /** How a table or view is read after the swap. */
     public List<Flow> flows(String name) {
-        return routedReaders.get(name).stream().map(after::flow).toList();
+        return flows.computeIfAbsent(
+                name, _ -> routedReaders.get(name).stream().map(after::flow).toList());
     }
 
     public List<BuildStep> steps() {

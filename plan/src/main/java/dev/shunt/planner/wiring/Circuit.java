@@ -2,6 +2,7 @@ package dev.shunt.planner.wiring;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,9 +57,12 @@ public final class Circuit {
         var parts = new LinkedHashSet<Part>();
         for (Edge edge : readers) {
             edge.input().stores().forEach(id -> parts.add(Part.first(store(id))));
-            edge.reads().stream()
-                    .map(read -> Port.at(read.index()))
-                    .forEach(port -> parts.add(Part.holding(store(edge.storeAt(port)), port.column())));
+            for (Expression.Column read : edge.reads()) {
+                Port port = Port.at(read.index());
+                if (store(edge.storeAt(port)) instanceof Store.Groups groups) {
+                    parts.add(Part.holding(groups, port.column()));
+                }
+            }
         }
         return parts;
     }

@@ -3,6 +3,7 @@ package dev.shunt.planner.wiring;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -25,9 +26,9 @@ public record Lookup(StoreId store, List<Expression> key, Optional<StoreId> refe
 
     public int host() {
         for (Expression part : key) {
-            List<Port> ports = Port.within(part);
-            if (!ports.isEmpty()) {
-                return ports.getFirst().side();
+            int first = Expressions.firstColumn(part);
+            if (first >= 0) {
+                return Port.at(first).side();
             }
         }
         return Port.LEFT;
@@ -45,7 +46,7 @@ public record Lookup(StoreId store, List<Expression> key, Optional<StoreId> refe
     }
 
     public Lookup map(UnaryOperator<StoreId> stores, UnaryOperator<Expression> expressions) {
-        return new Lookup(stores.apply(store), key.stream().map(expressions).toList(), referrers.map(stores));
+        return new Lookup(stores.apply(store), Expressions.each(key, expressions), referrers.map(stores));
     }
 
     /** Whether the row that it finds is on the shard of its host's row. */

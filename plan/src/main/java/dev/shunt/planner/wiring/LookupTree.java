@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -84,14 +82,19 @@ public final class LookupTree {
     /** Adds the wanted sides, breadth first, and gives the new side of each. */
     private int[] include(List<Lookup> others, java.util.function.IntPredicate wanted) {
         var sides = new int[others.size() + 1];
-        Map<Integer, List<Integer>> hosted = IntStream.rangeClosed(1, others.size())
-                .filter(wanted)
-                .boxed()
-                .collect(Collectors.groupingBy(side -> others.get(side - 1).host()));
+        var hosts = new int[sides.length];
+        for (int side = 1; side < hosts.length; side++) {
+            hosts[side] = wanted.test(side) ? others.get(side - 1).host() : -1;
+        }
         var open = new ArrayDeque<>(List.of(Port.LEFT));
         while (!open.isEmpty()) {
             int host = open.remove();
-            var children = new ArrayList<>(hosted.getOrDefault(host, List.of()));
+            var children = new ArrayList<Integer>();
+            for (int side = 1; side < hosts.length; side++) {
+                if (hosts[side] == host) {
+                    children.add(side);
+                }
+            }
             children.sort(Comparator.comparing(side -> others.get(side - 1), SIBLING_ORDER));
             for (int side : children) {
                 sides[side] = add(others.get(side - 1).hostedOn(sides[host]));

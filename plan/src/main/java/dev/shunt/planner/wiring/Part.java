@@ -14,11 +14,14 @@ public record Part(StoreId store, int accumulator) {
 
     /** The first is the one that says which rows there are. */
     public static List<Part> of(Store store) {
-        return store instanceof Store.Groups groups
-                ? groups.accumulators().stream()
-                        .map(each -> new Part(store.id(), each.id()))
-                        .toList()
-                : List.of(whole(store.id()));
+        if (!(store instanceof Store.Groups groups)) {
+            return List.of(whole(store.id()));
+        }
+        var parts = new Part[groups.accumulators().size()];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = new Part(store.id(), groups.accumulators().get(i).id());
+        }
+        return List.of(parts);
     }
 
     public static Part first(Store store) {

@@ -110,7 +110,10 @@ public record Port(int side, int column) {
         if (expression instanceof Expression.Column read) {
             reads.add(read);
         } else if (expression instanceof Expression.Call call) {
-            call.arguments().forEach(argument -> collect(argument, reads));
+            List<Expression> arguments = call.arguments();
+            for (int i = 0; i < arguments.size(); i++) {
+                collect(arguments.get(i), reads);
+            }
         }
     }
 }
