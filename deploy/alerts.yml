@@ -48,6 +48,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Source {{ $labels.source }} brings in no changes"}
 
+      - alert: ShuntSinkStopped
+        expr: max by (job, sink) (shunt_sink_state{state="stopped"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Sink {{ $labels.sink }} has stopped, and needs a person"}
+
+      - alert: ShuntSinkBehind
+        expr: max by (job, sink) (shunt_sink_lag_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The topic of sink {{ $labels.sink }} is over a minute behind its view"}
+
       - alert: ShuntNodeDown
         expr: min by (job, node) (shunt_node_up) == 0
         for: 2m

@@ -22,6 +22,7 @@ import dev.shunt.cli.operate.CredentialsCommand;
 import dev.shunt.cli.operate.DownCommand;
 import dev.shunt.cli.operate.DrainCommand;
 import dev.shunt.cli.operate.NodeCommand;
+import dev.shunt.cli.operate.ResetSinkCommand;
 import dev.shunt.cli.operate.ResetSourceCommand;
 import dev.shunt.cli.operate.RestoreCommand;
 import dev.shunt.cli.operate.UpCommand;
@@ -83,7 +84,8 @@ public final class Main {
                     VouchCommand.class,
                     BackupCommand.class,
                     RestoreCommand.class,
-                    ResetSourceCommand.class),
+                    ResetSourceCommand.class,
+                    ResetSinkCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
 
     /** The build puts the version into the jar's manifest. */

@@ -47,7 +47,7 @@ class ArchitectureTest {
         assertThat(usersOf("org.eclipse.elk")).containsOnly("console");
         assertThat(usersOf("io.prometheus")).containsOnly("console");
         assertThat(usersOf("org.rocksdb")).containsOnly("upgrade");
-        assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
+        assertThat(usersOf("org.apache.kafka")).containsOnly("sources", "sinks");
         assertThat(usersOf("org.bouncycastle")).containsOnly("security");
         assertThat(usersOf("picocli")).containsOnly("cli");
     }

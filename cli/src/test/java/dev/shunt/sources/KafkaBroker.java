@@ -79,8 +79,16 @@ public final class KafkaBroker implements AutoCloseable {
 
     /** Gives every partition a new leader's epoch. */
     void restart() throws IOException {
+        stop();
+        start();
+    }
+
+    void stop() {
         process.destroy();
         process.onExit().join();
+    }
+
+    void start() throws IOException {
         process = ServerJvm.start(
                 folder, "kafka.Kafka", folder.resolve("server.properties").toString());
     }

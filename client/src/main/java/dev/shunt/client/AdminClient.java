@@ -286,6 +286,10 @@ public final class AdminClient implements AutoCloseable {
         return call(SourceApi.RESET_SOURCE, new SourceApi.ResetSource(name), PLANNING);
     }
 
+    public SourceApi.SourceChanges resetSink(String name) {
+        return call(SourceApi.RESET_SINK, new SourceApi.ResetSource(name), PLANNING);
+    }
+
     public Backup.Begun beginBackup(Backup.Begin request) {
         return call(Backup.BEGIN_BACKUP, request, PLANNING);
     }

@@ -135,6 +135,11 @@ public interface MigrationApi {
             return ChangeCounts.of(tables);
         }
 
+        public PlanReply withSinks(List<String> sinks) {
+            var all = new Notices(notices.undoes(), notices.keeps(), notices.waitsFor(), sinks);
+            return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
+        }
+
         public static PlanReply of(Problem problem, long liveVersion) {
             return new PlanReply(
                     Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty(), Notices.NONE, List.of());

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Declares the change feeds from other systems. */
+/** Declares the change feeds from and to other systems. */
 public interface SourceApi {
     /** As {@link #DECLARE_SOURCES}, but always a dry run. */
     Procedure<DeclareSources, SourceChanges> PLAN_SOURCES =
@@ -28,11 +28,26 @@ public interface SourceApi {
     Procedure<ResetSource, SourceChanges> RESET_SOURCE =
             new Procedure<>("reset_source", Role.ADMIN, ResetSource.class, SourceChanges.class);
 
-    /** All the sources that there are to be. A dry run only says what would change. */
-    record DeclareSources(Map<String, SourceSpec> sources, boolean dryRun) {}
+    /** Has the sink make its topic equal to its view, whatever the topic holds. */
+    Procedure<ResetSource, SourceChanges> RESET_SINK =
+            new Procedure<>("reset_sink", Role.ADMIN, ResetSource.class, SourceChanges.class);
 
-    /** {@code definitions} are to replace or join the live ones. Without {@code sources}, those stay as they are. */
-    record CheckSources(Optional<Map<String, SourceSpec>> sources, List<SourceFile> definitions) {}
+    /** All the sources that there are to be, and all the sinks unless those are to stay. A dry run only says what would change. */
+    record DeclareSources(Map<String, SourceSpec> sources, Optional<Map<String, SinkSpec>> sinks, boolean dryRun) {
+        public DeclareSources(Map<String, SourceSpec> sources, boolean dryRun) {
+            this(sources, Optional.empty(), dryRun);
+        }
+    }
+
+    /** {@code definitions} are to replace or join the live ones. Without {@code sources} or {@code sinks}, those stay as they are. */
+    record CheckSources(
+            Optional<Map<String, SourceSpec>> sources,
+            Optional<Map<String, SinkSpec>> sinks,
+            List<SourceFile> definitions) {
+        public CheckSources(Optional<Map<String, SourceSpec>> sources, List<SourceFile> definitions) {
+            this(sources, Optional.empty(), definitions);
+        }
+    }
 
     record ResetSource(String name) {}
 

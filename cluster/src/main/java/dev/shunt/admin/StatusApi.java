@@ -30,7 +30,7 @@ public interface StatusApi {
     /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator.
      * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up.
      * {@code largeTransaction} says how far one has come that is being applied in parts.
-     * {@code failing} does not bear on {@code healthy}, which is about nodes, replicas and sources. */
+     * {@code failing} does not bear on {@code healthy}, which is about nodes, replicas, sources and sinks. */
     record Status(
             int coordinator,
             long term,
@@ -47,6 +47,7 @@ public interface StatusApi {
             List<MigrationReport> migrations,
             Optional<CatchingUp> catchingUp,
             List<SourceStatus> sources,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<SinkStatus> sinks,
             List<StaleViews> setAside,
             Optional<String> awaiting,
             Optional<String> largeTransaction,

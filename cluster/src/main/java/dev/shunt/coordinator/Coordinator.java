@@ -139,6 +139,7 @@ final class Coordinator {
     void stop() {
         term.end();
         term.sources().stop();
+        term.sinks().stop();
         locks.refuseAll();
         turns.refuseAll();
         writes.refuseAll();
@@ -244,6 +245,7 @@ final class Coordinator {
             pending.review();
             if (imports.hasReached(Import.Stage.OVER)) {
                 term.sources().review();
+                term.sinks().review();
             }
             term.loop().schedule(LeaderTerm.TICK, this::tick);
         }

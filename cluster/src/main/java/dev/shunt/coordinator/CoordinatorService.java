@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.SinkHost;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
@@ -55,9 +56,10 @@ public final class CoordinatorService implements Ledger.Leadership {
             Limits limits,
             Executor background,
             SourceHost sources,
+            SinkHost sinks,
             KeyReader keyReader) {
         surroundings = new Surroundings(
-                loop, transport, log, ledger, shape, limits, new Planner(), background, sources, keyReader);
+                loop, transport, log, ledger, shape, limits, new Planner(), background, sources, sinks, keyReader);
         transport.serveDirectly(
                 ToCoordinator.WRITE,
                 (_, part) -> loop.submit(() -> coordinator

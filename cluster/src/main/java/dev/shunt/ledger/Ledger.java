@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,7 +66,8 @@ public final class Ledger implements LogApplier {
             Optional<Interim> interim,
             Optional<Step.AdoptSemantics> semantics,
             TwinnedLoads twinned,
-            boolean holdsUpgrades) {}
+            boolean holdsUpgrades,
+            Map<String, DeclaredSink> sinks) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
@@ -73,6 +75,7 @@ public final class Ledger implements LogApplier {
     private SetAsides setAside = SetAsides.NONE;
     private Optional<Step.AdoptSemantics> semantics = Optional.empty();
     private boolean holdsUpgrades;
+    private volatile Map<String, DeclaredSink> sinks = Map.of();
     private TwinnedLoads twinned = TwinnedLoads.NONE;
     private long publishedAtMillis;
     private Import.Stage importStage = Import.Stage.AWAITED;
@@ -128,6 +131,10 @@ public final class Ledger implements LogApplier {
     /** Those under which the stores were computed. Empty until the first coordinator has recorded its own. */
     public synchronized Optional<Step.AdoptSemantics> semantics() {
         return semantics;
+    }
+
+    public Map<String, DeclaredSink> sinks() {
+        return sinks;
     }
 
     public synchronized boolean holdsUpgrades() {
@@ -454,6 +461,11 @@ public final class Ledger implements LogApplier {
             case Step.EndImport step -> end(step);
             case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
             case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
+            case Step.ChangeSinks step -> {
+                boolean isCurrent = step.before().equals(sinks);
+                sinks = isCurrent ? new TreeMap<>(step.after()) : sinks;
+                yield isCurrent ? Verdict.APPLIED : Verdict.VOID;
+            }
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.SkipGenerations(long upTo) -> moveTo(state.skipGenerations(upTo));
@@ -623,7 +635,8 @@ public final class Ledger implements LogApplier {
                 interim,
                 semantics,
                 twinned,
-                holdsUpgrades);
+                holdsUpgrades,
+                sinks);
         return new LedgerSnapshot(saved);
     }
 
@@ -639,6 +652,7 @@ public final class Ledger implements LogApplier {
         semantics = saved.semantics;
         twinned = saved.twinned;
         holdsUpgrades = saved.holdsUpgrades;
+        sinks = new TreeMap<>(saved.sinks);
         transactions = new Transactions(saved.transactions);
         commitTimes = new CommitTimes();
         noteCommitTime();

@@ -15,6 +15,7 @@ import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
@@ -70,6 +71,8 @@ public sealed interface Step {
     record Reshape(ClusterShape shape) implements Step {}
 
     record ChangeUsers(Users users) implements Step {}
+
+    record ChangeSinks(Map<String, DeclaredSink> before, Map<String, DeclaredSink> after) implements Step {}
 
     record Place(Placement placement) implements Step {}
 

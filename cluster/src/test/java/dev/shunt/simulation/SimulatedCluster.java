@@ -3,6 +3,7 @@ package dev.shunt.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import dev.shunt.admin.SinkHost;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.guard.NodeLimit;
@@ -223,6 +224,7 @@ final class SimulatedCluster implements Observer {
                 setup.limits(),
                 background,
                 new NoSources(),
+                SinkHost.NONE,
                 new KeyReader(loadFiles, MemoryKeyHashes::new, background));
 
         var client = new Client(world, audits, gateway, loads);

@@ -303,7 +303,8 @@ public final class CostModel {
                                     store -> footprint.diskBytes(store, timing.seconds)
                                             + footprint.changelogBytes(store))),
                     (long) sum(stores, store -> footprint.memoryBound(store, timing.seconds)),
-                    secondsFor(sum(stores, store -> store.upkeepSteps))));
+                    secondsFor(sum(stores, store -> store.upkeepSteps)),
+                    (long) sum(stores, store -> store.changelogRows)));
         });
         return tables;
     }

@@ -117,6 +117,9 @@ final class WorkCount {
         /** What a new changelog grows to, at the present rate of writes. */
         double changelogBytes;
 
+        /** For an output, the rows of its view. */
+        double changelogRows;
+
         /** The rows that the migration changes, which the stores below then take. */
         private ChangedRows migrated = ChangedRows.NONE;
         /** The rows that writers change each second. */
@@ -242,6 +245,14 @@ final class WorkCount {
             work.leastTraffic = work.traffic;
         });
         work.changesPerSecond = work.traffic.rows();
+        if (store instanceof Store.Output output) {
+            work.changelogRows = inputs.stream()
+                    .filter(input -> !output.predecessor()
+                            .<Source>map(Source.Stored::new)
+                            .equals(Optional.of(input.flow().source())))
+                    .mapToDouble(input -> contents.givenBy(input).size())
+                    .sum();
+        }
         if (store instanceof Store.Output output && output.predecessor().isEmpty()) {
             // Most changes retract one row and insert another.
             work.changelogBytes = 2 * work.changesPerSecond * work.rowBytes * output.keptMillis() / 1000;

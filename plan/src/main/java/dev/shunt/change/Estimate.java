@@ -29,6 +29,7 @@ public record Estimate(
      * One view's part of the work and of the bounds, without what every migration takes.
      *
      * @param load the part of the cluster that it takes to keep its new state fresh
+     * @param changelogRows the rows of its new version, if its changelog is filled from those
      */
     public record Table(
             String name,
@@ -38,7 +39,8 @@ public record Estimate(
             double upperSeconds,
             long diskBytes,
             long memoryBytes,
-            double load) {}
+            double load,
+            long changelogRows) {}
 
     /**
      * What it takes to keep the graph fresh under the present writes.

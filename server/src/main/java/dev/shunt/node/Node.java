@@ -28,6 +28,7 @@ import dev.shunt.security.Logins;
 import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
 import dev.shunt.security.tls.Credentials;
+import dev.shunt.sinks.SinkRunners;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
@@ -161,6 +162,7 @@ public final class Node {
                 memory.limits(folder.shape().orElse(shape)),
                 background,
                 sources,
+                new SinkRunners(gateway, coordinator.ledger()),
                 new KeyReader(loadFiles, () -> new HashFile(scratch), background));
 
         var directory = new Directory(settings, new ThreadLoop("directory"), transport, known -> {

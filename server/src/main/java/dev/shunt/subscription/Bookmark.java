@@ -40,7 +40,7 @@ public record Bookmark(ChangePosition position, long rows) {
     }
 
     /** Throws unless the changelog has all that follows. */
-    void requireWithin(Changelog.Bounds bounds, String view) {
+    public void requireWithin(Changelog.Bounds bounds, String view) {
         if (!position.covers(bounds.oldest()) || (rows > 0 && position.equals(bounds.oldest()))) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.SinkSpec;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
@@ -33,11 +34,15 @@ import java.util.stream.Stream;
 /**
  * A graph's {@code shunt.toml}.
  *
- * @param sources absent if there is no such file, which leaves them as they are
+ * @param sources absent if there is no such file, which leaves them and the sinks as they are
  * @param followsPostgres whether some table has an origin that can be asked for its columns
  */
-record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boolean followsPostgres) {
-    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty(), false);
+record ShuntToml(
+        Budget budget,
+        Optional<Map<String, SourceSpec>> sources,
+        Map<String, SinkSpec> sinks,
+        boolean followsPostgres) {
+    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty(), Map.of(), false);
 
     private static final String NAME = "shunt.toml";
 
@@ -51,11 +56,11 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boole
 
     /** Only its budget, so that the cluster's sources stay as they are. */
     ShuntToml withoutSources() {
-        return new ShuntToml(budget, Optional.empty(), followsPostgres);
+        return new ShuntToml(budget, Optional.empty(), Map.of(), followsPostgres);
     }
 
     Optional<String> fingerprintOfSources() {
-        return sources.map(all -> Expectation.fingerprintOf(List.of(all)));
+        return sources.map(all -> Expectation.fingerprintOf(sinks.isEmpty() ? List.of(all) : List.of(all, sinks)));
     }
 
     /** A sentence for each change that {@link #declareSources} would make. */
@@ -67,7 +72,10 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boole
     void checkSources(PlanRequest request, AdminClient client) {
         boolean areChanged = !planSources(client).isEmpty();
         if (areChanged || followsPostgres) {
-            client.checkSources(new SourceApi.CheckSources(sources.filter(_ -> areChanged), definitionsIn(request)));
+            client.checkSources(new SourceApi.CheckSources(
+                    sources.filter(_ -> areChanged),
+                    Optional.of(sinks).filter(_ -> areChanged),
+                    definitionsIn(request)));
         }
     }
 
@@ -100,7 +108,7 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boole
     private List<String> declare(AdminClient client, boolean dryRun) {
         return sources.isEmpty()
                 ? List.of()
-                : client.declareSources(new SourceApi.DeclareSources(sources.get(), dryRun))
+                : client.declareSources(new SourceApi.DeclareSources(sources.get(), Optional.of(sinks), dryRun))
                         .changes();
     }
 
@@ -116,24 +124,18 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boole
         static ShuntToml read(Path file) throws IOException {
             try {
                 var settings = (ObjectNode) MAPPER.readTree(file.toFile());
-                var sources = new TreeMap<String, SourceSpec>();
-                if (settings.has("sources") && !settings.get("sources").isObject()) {
-                    throw new IllegalArgumentException("each source is a table, [sources.NAME]");
-                }
-                for (Map.Entry<String, JsonNode> source :
-                        settings.path("sources").properties()) {
-                    sources.put(source.getKey(), source(source.getKey(), source.getValue()));
-                }
-                settings.remove("sources");
+                Map<String, SourceSpec> sources = takeAll("source", settings, SourceSpec.class);
+                Map<String, SinkSpec> sinks = takeAll("sink", settings, SinkSpec.class);
                 return new ShuntToml(
                         MAPPER.treeToValue(settings, BudgetFile.class).budget(),
                         Optional.of(sources),
+                        sinks,
                         sources.values().stream()
                                 .anyMatch(source -> source.postgres().isPresent()));
             } catch (JsonProcessingException e) {
                 JsonLocation place = e.getLocation();
                 throw new IOException(
-                        "%s may set window, max-disk, max-memory, cpu-share, may-go-stale and sources: %s%s"
+                        "%s may set window, max-disk, max-memory, cpu-share, may-go-stale, sources and sinks: %s%s"
                                 .formatted(
                                         file,
                                         e.getOriginalMessage(),
@@ -144,25 +146,40 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources, boole
             }
         }
 
+        private static <T> Map<String, T> takeAll(String kind, ObjectNode settings, Class<T> type)
+                throws JsonProcessingException {
+            JsonNode all = settings.path(kind + "s");
+            if (!all.isMissingNode() && !all.isObject()) {
+                throw new IllegalArgumentException("each %s is a table, [%<ss.NAME]".formatted(kind));
+            }
+            var specs = new TreeMap<String, T>();
+            for (Map.Entry<String, JsonNode> each : all.properties()) {
+                specs.put(each.getKey(), spec(kind, each.getKey(), each.getValue(), type));
+            }
+            settings.remove(kind + "s");
+            return specs;
+        }
+
         /** No value is repeated in the message, as it may be a password in the wrong place. */
-        private static SourceSpec source(String name, JsonNode settings) throws JsonProcessingException {
-            if (settings.path("kafka").has("filtered")) {
+        private static <T> T spec(String kind, String name, JsonNode settings, Class<T> type)
+                throws JsonProcessingException {
+            if (type == SourceSpec.class && settings.path("kafka").has("filtered")) {
                 throw new IllegalArgumentException(
                         "source %s: filtered is no longer a setting; write follows = \"topic\" in its place"
                                 .formatted(name));
             }
             try {
-                return MAPPER.treeToValue(settings, SourceSpec.class);
+                return MAPPER.treeToValue(settings, type);
             } catch (ValueInstantiationException e) {
                 throw new IllegalArgumentException(
-                        "source %s: %s".formatted(name, e.getCause().getMessage()), e);
+                        "%s %s: %s".formatted(kind, name, e.getCause().getMessage()), e);
             } catch (JsonMappingException e) {
                 String setting = e.getPath().stream()
                         .map(JsonMappingException.Reference::getFieldName)
                         .collect(Collectors.joining("."));
                 throw new IllegalArgumentException(
-                        "source %s: %s is not a setting, or cannot have that value; see docs/sources.md"
-                                .formatted(name, setting),
+                        "%s %s: %s is not a setting, or cannot have that value; see docs/%ss.md"
+                                .formatted(kind, name, setting, kind),
                         e);
             }
         }

@@ -78,6 +78,7 @@ final class PlanDigest {
         if (!notices.keeps().isEmpty()) {
             lines.add("These stay as they are live, though your files differ: " + Words.some(notices.keeps()) + ".");
         }
+        lines.addAll(notices.sinks());
         notices.undoes().forEach(sentence -> lines.add("Warning: " + sentence));
         notices.waitsFor().forEach(blocker -> lines.add("It would wait for " + blocker.inWords() + "."));
         return lines;

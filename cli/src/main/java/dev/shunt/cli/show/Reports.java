@@ -155,6 +155,19 @@ public final class Reports {
             text.add("").add("source            kind      state           changes  rejected           lag  detail");
             status.sources().forEach(source -> text.add(source(source)));
         }
+        if (!status.sinks().isEmpty()) {
+            text.add("").add("sink              view              state           records       lag  detail");
+            status.sinks()
+                    .forEach(sink -> text.add(String.format(
+                            Locale.ROOT,
+                            "%-16s  %-16s  %-9s  %,12d  %6.1f s  %s",
+                            sink.name(),
+                            sink.view(),
+                            Words.lower(sink.state()),
+                            sink.records(),
+                            sink.lagSeconds(),
+                            sink.detail())));
+        }
         return text.toString();
     }
 

@@ -19,9 +19,11 @@ import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -155,12 +157,25 @@ public final class Administration {
         return request;
     }
 
+    private SourceApi.SourceChanges declare(SourceApi.DeclareSources request, boolean dryRun) {
+        List<String> ofSources = term.sources()
+                .declare(new SourceApi.DeclareSources(request.sources(), dryRun))
+                .changes();
+        List<String> ofSinks = request.sinks()
+                .map(wanted -> new SinkDeclarations(term).declare(wanted, dryRun))
+                .orElse(List.of());
+        return new SourceApi.SourceChanges(Lists.concatenate(ofSources, ofSinks));
+    }
+
     private void serveSources() {
-        serveInBackground(
-                SourceApi.PLAN_SOURCES,
-                request -> term.sources().declare(new SourceApi.DeclareSources(request.sources(), true)));
-        serveInBackground(SourceApi.DECLARE_SOURCES, request -> term.sources().declare(request));
-        serveInBackground(SourceApi.CHECK_SOURCES, request -> term.sources().check(request));
+        var sinks = new SinkDeclarations(term);
+        serveInBackground(SourceApi.RESET_SINK, request -> sinks.reset(request.name()));
+        serveInBackground(SourceApi.PLAN_SOURCES, request -> declare(request, true));
+        serveInBackground(SourceApi.DECLARE_SOURCES, request -> declare(request, request.dryRun()));
+        serveInBackground(SourceApi.CHECK_SOURCES, request -> {
+            sinks.check(request);
+            return term.sources().check(request);
+        });
         serveInBackground(
                 SourceApi.CHECK_FOLLOWED_TABLES,
                 request -> term.sources().check(new SourceApi.CheckSources(Optional.empty(), request.definitions())));

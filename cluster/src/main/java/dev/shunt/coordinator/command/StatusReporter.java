@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.command;
 
+import dev.shunt.admin.SinkStatus;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.CatchingUp;
@@ -59,7 +60,9 @@ final class StatusReporter {
         double lagSeconds = lag.seconds();
         List<SourceStatus> sources = term.sources()
                 .status(catalog, state.journal().live().dataflow(), Duration.ofMillis(Math.round(lagSeconds * 1000)));
-        boolean healthy = sources.stream().noneMatch(SourceStatus::hasFailed)
+        List<SinkStatus> sinks = term.sinks().status();
+        boolean healthy = sinks.stream().noneMatch(SinkStatus::hasFailed)
+                && sources.stream().noneMatch(SourceStatus::hasFailed)
                 && roster.usable().containsAll(term.shape().nodes())
                 && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
@@ -98,6 +101,7 @@ final class StatusReporter {
                                 freeze.point().position(),
                                 freeze.secondsLeft(term.loop().wallMillis()))),
                 sources,
+                sinks,
                 Stream.concat(
                                 setAside(state),
                                 term.ledger().interim().stream()

@@ -444,7 +444,8 @@ public final class Admissions {
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
-        return term.ledger().setAside().plan(planner, journal, sources, options);
+        Plan plan = term.ledger().setAside().plan(planner, journal, sources, options);
+        return new SinkEffects(term.ledger().sinks(), journal.live(), plan).checked();
     }
 
     /** Present if letting every view go stale gives another plan, and that one would be admitted. */

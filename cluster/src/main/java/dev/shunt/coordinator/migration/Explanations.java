@@ -38,13 +38,13 @@ public final class Explanations {
 
     public CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return admissions.preview(journal, request).thenApply(admission -> admission.reply(journal));
+        return admissions.preview(journal, request).thenApply(admission -> reply(admission, journal));
     }
 
     public CompletableFuture<Explanation> explain(PlanRequest request) {
         Journal journal = term.state().journal();
         return admissions.preview(journal, request).thenCompose(admission -> {
-            PlanReply reply = admission.reply(journal);
+            PlanReply reply = reply(admission, journal);
             return switch (admission) {
                 case Admission.Refused _, Admission.MustWait _ ->
                     CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
@@ -54,6 +54,17 @@ public final class Explanations {
                                     reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
             };
         });
+    }
+
+    private PlanReply reply(Admission admission, Journal journal) {
+        PlanReply reply = admission.reply(journal);
+        return admission instanceof Admission.Admitted admitted
+                ? reply.withSinks(new SinkEffects(
+                                term.ledger().sinks(),
+                                journal.live(),
+                                admitted.planned().plan())
+                        .describe(admitted.forecast().estimate()))
+                : reply;
     }
 
     public CompletableFuture<Sizes> sizes() {

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.term;
 
+import dev.shunt.admin.SinkHost;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.codec.Codec;
 import dev.shunt.codec.Feature;
@@ -72,6 +73,10 @@ public final class LeaderTerm {
 
     public Limits limits() {
         return surroundings.limits();
+    }
+
+    public SinkHost sinks() {
+        return surroundings.sinks();
     }
 
     public SourceHost sources() {

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.term;
 
+import dev.shunt.admin.SinkHost;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.load.KeyReader;
@@ -21,4 +22,5 @@ public record Surroundings(
         Planner planner,
         Executor background,
         SourceHost sources,
+        SinkHost sinks,
         KeyReader keyReader) {}

@@ -23,15 +23,16 @@ public record Uniqueness(Circuit circuit) {
         return holds(store, keyOf(store, width));
     }
 
-    private boolean holds(StoreId id, Set<Integer> columns) {
+    /** Whether no two rows agree on these columns. */
+    public boolean holds(StoreId id, Set<Integer> columns) {
         return switch (circuit.store(id)) {
             case Store.Table table -> columns.containsAll(table.keyColumns());
             case Store.Groups groups -> columns.containsAll(groups.keyColumns());
-            case Store.Index _ -> {
+            case Store.Index _, Store.Output _ -> {
                 List<Edge> edges = circuit.edgesInto(Part.whole(id));
                 yield edges.size() == 1 && holds(edges.getFirst(), columns);
             }
-            case Store.Ranking _, Store.Check _, Store.Output _ -> false;
+            case Store.Ranking _, Store.Check _ -> false;
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.console.monitoring;
 
+import dev.shunt.admin.SinkStatus;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.NodeStatus;
@@ -16,8 +17,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every node gives the whole cluster's figures, and its own process's. docs/operations.md lists them. */
@@ -40,6 +43,7 @@ public final class Metrics {
             metrics.nodes(vitals);
             metrics.migration(vitals);
             metrics.sources(vitals.status().sources());
+            metrics.sinks(vitals.status().sinks());
         });
         return metrics.sheet.text();
     }
@@ -64,7 +68,7 @@ public final class Metrics {
         StatusApi.Status status = vitals.status();
         sheet.gauge(
                 "healthy",
-                "Whether every node is up, every replica has caught up and no source has failed.",
+                "Whether every node is up, every replica has caught up and no source or sink has failed.",
                 one(status.healthy()));
         sheet.gauge("serving", "Whether reads can be answered.", one(vitals.serving()));
         sheet.gauge("coordinator", "The coordinator's node number.", status.coordinator());
@@ -152,16 +156,31 @@ public final class Metrics {
         });
     }
 
-    private void sources(List<SourceStatus> all) {
-        record InState(SourceStatus source, SourceStatus.State state) {}
-        List<InState> states = all.stream()
-                .flatMap(source -> Stream.of(SourceStatus.State.values()).map(state -> new InState(source, state)))
+    private void states(String kind, Map<String, SourceStatus.State> byName) {
+        record InState(String name, SourceStatus.State state) {}
+        List<InState> states = byName.keySet().stream()
+                .sorted()
+                .flatMap(name -> Stream.of(SourceStatus.State.values()).map(state -> new InState(name, state)))
                 .toList();
-        sheet.each(states, pair -> Labels.of("source", pair.source.name(), "state", lower(pair.state)))
+        sheet.each(states, pair -> Labels.of(kind, pair.name, "state", lower(pair.state)))
                 .gauge(
-                        "source_state",
-                        "Whether the source is in this state.",
-                        pair -> one(pair.source.state() == pair.state));
+                        kind + "_state",
+                        "Whether the " + kind + " is in this state.",
+                        pair -> one(byName.get(pair.name) == pair.state));
+    }
+
+    private void sinks(List<SinkStatus> all) {
+        states("sink", all.stream().collect(Collectors.toMap(SinkStatus::name, SinkStatus::state)));
+        Sheet.Series<SinkStatus> sinks = sheet.each(all, sink -> Labels.of("sink", sink.name()));
+        sinks.counter("sink_records", "Records that it has committed under this coordinator.", SinkStatus::records);
+        sinks.gauge(
+                "sink_lag_seconds",
+                "How long ago its topic last had all of its view's changes.",
+                SinkStatus::lagSeconds);
+    }
+
+    private void sources(List<SourceStatus> all) {
+        states("source", all.stream().collect(Collectors.toMap(SourceStatus::name, SourceStatus::state)));
         Sheet.Series<SourceStatus> sources = sheet.each(all, source -> Labels.of("source", source.name()));
         sources.counter("source_changes", "Rows that it has written or deleted.", SourceStatus::changes);
         sources.gauge(

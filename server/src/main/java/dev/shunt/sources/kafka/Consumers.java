@@ -1,18 +1,12 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
-import dev.shunt.sources.sink.Halt;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Properties;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Makes a source's clients, from the operator's file of properties and the settings that exactness depends on. */
@@ -49,33 +43,13 @@ final class Consumers {
         // While a fetch waits for some partitions, none is sent for the others of that broker.
         properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         properties.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
-        spec.propertiesFile().ifPresent(file -> load(file, properties));
+        spec.propertiesFile().ifPresent(file -> ClientSettings.load(file, properties));
         properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, spec.brokers());
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         // If the broker has deleted records that we have not read, that must be an error and not a jump.
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        try {
-            return client.apply(properties);
-        } catch (KafkaException e) {
-            Throwable cause = e;
-            while (cause.getCause() != null) {
-                cause = cause.getCause();
-            }
-            // The parser of sasl.jaas.config quotes pieces of it, and so perhaps of the password.
-            throw Halt.stopped("Kafka's client refuses its settings: "
-                    + (cause instanceof ConfigException
-                            ? cause.getMessage()
-                            : cause.getClass().getSimpleName()));
-        }
-    }
-
-    private static void load(String file, Properties properties) {
-        try (var reader = Files.newBufferedReader(Path.of(file))) {
-            properties.load(reader);
-        } catch (IOException e) {
-            throw Halt.stopped("the coordinator cannot read the properties file: " + e);
-        }
+        return ClientSettings.open(properties, client);
     }
 }

@@ -33,6 +33,7 @@ class MetricsTest {
                  "phase": "filling", "elapsed_millis": 40000, "estimate": {"upper_seconds": 30, "rows_read": 100},
                  "work": [{"name": "stopped", "rows_read": 20}], "unsaved_work": [{"name": "stopped", "rows_written": 5}]}],
                "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "lag_seconds": 671, "feeds": ["fed"]}],
+               "sinks": [{"name": "out", "state": "retrying", "lag_seconds": 90}],
                "set_aside": [{"views": ["broken"], "failed": true}],
                "failing": [{"views": ["ratio"], "error": "division by zero", "row": "(1, 0)"}]}}
             """;

@@ -1,0 +1,313 @@
+package dev.shunt.sinks;
+
+import dev.shunt.admin.Expectation;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.SinkSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.algebra.Field;
+import dev.shunt.database.Changelog;
+import dev.shunt.database.Database;
+import dev.shunt.database.ScratchMap;
+import dev.shunt.ledger.Journal;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Uniqueness;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.subscription.Bookmark;
+import dev.shunt.subscription.Feeds;
+import dev.shunt.subscription.Subscription;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One run of a sink, which ends only by throwing or by being stopped. It turns a subscription's changes into upserts and tombstones.
+ *
+ * <p>A position gives the same records in the same order in every run. So a large one is committed in parts, and the next run leaves
+ * out as many records as the last note counts.
+ */
+final class SinkRun {
+    private static final Duration LONGEST_TRANSACTION = Duration.ofSeconds(1);
+
+    /** Brokers forget a group's offsets after a week without a commit. */
+    private static final Duration NOTE_INTERVAL = Duration.ofMinutes(1);
+
+    /** In a map of keys that may be owed a tombstone, those that are not. */
+    private static final byte[] SETTLED = {};
+
+    private static final byte[] RETRACTED = {1};
+
+    /**
+     * @param form names all that decides which records the changes become
+     * @param mark absent while the topic is made equal to a snapshot
+     * @param records those of the next position that are in the topic too
+     */
+    record Note(String form, Optional<String> mark, long records) {}
+
+    private final Database database;
+    private final Feeds feeds;
+    private final Supplier<Journal> journal;
+    private final SinkRunner runner;
+    private final SinkTopic topic;
+    private final SinkSpec spec;
+    private final List<Field> fields;
+    private final List<Integer> keyColumns;
+    private final JsonRows keys;
+    private final JsonRows values;
+    private final String form;
+
+    private Optional<Bookmark> mark = Optional.empty();
+    private long recordsAfterMark;
+    private long recordsToSkip;
+    private long committedAtNanos = System.nanoTime();
+    private long begunAtNanos;
+
+    /** Present unless the key is proven to be unique in {@link #checkedVersion}. */
+    private Optional<KeySet> present = Optional.empty();
+
+    private long checkedVersion;
+
+    SinkRun(Database database, Feeds feeds, Supplier<Journal> journal, SinkRunner runner, SinkTopic topic) {
+        this.database = database;
+        this.feeds = feeds;
+        this.journal = journal;
+        this.runner = runner;
+        this.topic = topic;
+        spec = runner.sink().spec();
+        fields = Subscription.fieldsOf(database, spec.view());
+        List<Field> own = fields.subList(Subscription.VALUES, fields.size());
+        spec.misfitWith(own).ifPresent(why -> {
+            throw Halt.stopped(why);
+        });
+        keyColumns = spec.key().stream()
+                .map(own.stream().map(Field::name).toList()::indexOf)
+                .toList();
+        keys = new JsonRows(own, keyColumns.stream().mapToInt(Integer::intValue));
+        values = new JsonRows(own, IntStream.range(0, own.size()));
+        form = Expectation.fingerprintOf(List.of(
+                journal.get().graphId().orElseThrow(),
+                spec.view(),
+                spec.key(),
+                own.toString(),
+                runner.sink().resetAtMillis()));
+    }
+
+    void run() {
+        Optional<Note> note = topic.takeOver().map(text -> Json.read(text, Note.class));
+        note.filter(last -> last.form.equals(form)).ifPresent(last -> {
+            mark = last.mark.map(Bookmark::parse);
+            recordsToSkip = mark.isPresent() ? last.records : 0;
+        });
+        try (var changes = new Subscription(database, feeds, spec.view(), mark)) {
+            if (!changes.fields().equals(fields)) {
+                throw Halt.restarting("its view has other columns");
+            }
+            if (mark.isEmpty()) {
+                copy(changes, note.isPresent() || runner.sink().resetAtMillis() > 0);
+            }
+            while (!runner.isStopped()) {
+                sendPosition(changes);
+                rest(changes);
+            }
+        } finally {
+            present.ifPresent(KeySet::close);
+        }
+    }
+
+    /** Sends only what differs between the topic and a snapshot, so it can be cut short and done again. */
+    private void copy(Subscription changes, boolean ownsTopic) {
+        runner.show(State.COPYING, "comparing its topic with its view");
+        try (ScratchMap inTopic = newMap()) {
+            topic.readAll((key, value) -> {
+                if (!ownsTopic) {
+                    throw Halt.stopped(
+                            "its topic already holds records; name an empty one, or run shunt reset-sink to replace them with the view's rows");
+                }
+                inTopic.put(key, value == null ? SETTLED : digest(value));
+            });
+            Object[] row = next(changes);
+            // Only the mark says which version this is, but it is none later than the live one.
+            long version = journal.get().live().number();
+            checkKeysOf(version);
+            for (; !Subscription.isMark(row); row = next(changes)) {
+                byte[] key = keys.of(row);
+                byte[] value = values.of(row);
+                byte[] sent = inTopic.get(key);
+                requireNew(key);
+                if (sent != null) {
+                    inTopic.put(key, SETTLED);
+                }
+                if (sent == null || !Arrays.equals(sent, digest(value))) {
+                    send(key, value);
+                }
+            }
+            if (present.isEmpty() && bookmarkOf(row).position().version() != version) {
+                throw Halt.restarting("its view was edited meanwhile");
+            }
+            forEachUnsettled(inTopic, key -> send(key, null));
+            reached(row);
+        }
+        commit();
+    }
+
+    private void sendPosition(Subscription changes) {
+        Object[] row = next(changes);
+        if (!Subscription.isMark(row)) {
+            checkKeysOf(bookmarkOf(row).position().version());
+            try (ScratchMap retracted = newMap()) {
+                for (; !Subscription.isMark(row); row = next(changes)) {
+                    take(row, retracted);
+                }
+                forEachUnsettled(retracted, key -> {
+                    present.ifPresent(set -> set.add(key, -1));
+                    send(key, null);
+                });
+            }
+        }
+        reached(row);
+    }
+
+    private void take(Object[] change, ScratchMap retracted) {
+        byte[] key = keys.of(change);
+        if ((Long) change[Subscription.DIFF] < 0) {
+            retracted.put(key, RETRACTED);
+            return;
+        }
+        if (Arrays.equals(retracted.get(key), RETRACTED)) {
+            retracted.put(key, SETTLED);
+        } else {
+            requireNew(key);
+        }
+        send(key, values.of(change));
+    }
+
+    /** The records to skip are those of the next position that has any, so other marks leave them alone. */
+    private void reached(Object[] row) {
+        mark = Optional.of(bookmarkOf(row));
+        recordsToSkip = recordsAfterMark == 0 ? recordsToSkip : 0;
+        recordsAfterMark = 0;
+    }
+
+    private void rest(Subscription changes) {
+        boolean caughtUp = changes.isCaughtUp();
+        if (topic.uncommitted() > 0
+                ? caughtUp || hasPassed(LONGEST_TRANSACTION, begunAtNanos)
+                : hasPassed(NOTE_INTERVAL, committedAtNanos)) {
+            commit();
+        }
+        Optional<String> obstacle = changes.obstacle();
+        runner.show(
+                State.STREAMING,
+                "at " + mark.orElseThrow()
+                        + obstacle.map(why -> "; its view's changes are held back, as " + why)
+                                .orElse(""));
+        if (caughtUp && obstacle.isEmpty()) {
+            runner.whileCaughtUp(changes::awaitNews);
+        } else {
+            changes.awaitNews();
+        }
+    }
+
+    private Object[] next(Subscription changes) {
+        Object[] row = changes.next();
+        while (row == null && !runner.isStopped()) {
+            row = changes.next();
+        }
+        if (row == null) {
+            throw Halt.restarting("it was stopped");
+        }
+        return row;
+    }
+
+    private void send(byte[] key, byte[] value) {
+        if (++recordsAfterMark > recordsToSkip) {
+            begunAtNanos = topic.uncommitted() == 0 ? System.nanoTime() : begunAtNanos;
+            topic.send(key, value);
+            if (hasPassed(LONGEST_TRANSACTION, begunAtNanos)) {
+                commit();
+            }
+        }
+    }
+
+    private void commit() {
+        long records = topic.uncommitted();
+        topic.commit(
+                Json.write(new Note(form, mark.map(Bookmark::toString), Math.max(recordsAfterMark, recordsToSkip))));
+        runner.count(records);
+        committedAtNanos = System.nanoTime();
+    }
+
+    /** Comes before the first change after a mark. Only the live version's dataflow is known, so only that can prove anything. */
+    private void checkKeysOf(long version) {
+        if (version == checkedVersion) {
+            return;
+        }
+        checkedVersion = version;
+        GraphVersion live = journal.get().live();
+        boolean proven = live.number() == version
+                && live.dataflow().outputs().stream()
+                        .filter(output -> output.view().equals(spec.view())
+                                && output.fields().equals(fields.subList(Subscription.VALUES, fields.size())))
+                        .anyMatch(output -> new Uniqueness(Lifting.lift(live.dataflow()))
+                                .holds(output.id(), Set.copyOf(keyColumns)));
+        if (proven) {
+            present.ifPresent(KeySet::close);
+            present = Optional.empty();
+        } else if (present.isEmpty()) {
+            var set = new KeySet(newMap());
+            present = Optional.of(set);
+            mark.ifPresent(at -> {
+                try (Changelog log = database.changelog(spec.view())) {
+                    set.load(log, at, spec.view(), keys::of);
+                }
+            });
+        }
+    }
+
+    private void requireNew(byte[] key) {
+        if (present.isPresent() && present.get().add(key, 1) > 1) {
+            throw Halt.stopped(
+                    "two rows of %s have the key %s; mend the rows and run shunt reset-sink, or declare another key"
+                            .formatted(spec.view(), new String(key, StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** It bounds its own memory. */
+    private ScratchMap newMap() {
+        return database.scratchMap(_ -> {});
+    }
+
+    private static void forEachUnsettled(ScratchMap keys, Consumer<byte[]> action) {
+        for (var entry = keys.ceiling(new byte[0]);
+                entry != null;
+                entry = keys.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
+            if (entry.getValue().length > 0) {
+                action.accept(entry.getKey());
+            }
+        }
+    }
+
+    private static Bookmark bookmarkOf(Object[] row) {
+        return Bookmark.parse((String) row[Subscription.POSITION]);
+    }
+
+    private static boolean hasPassed(Duration time, long sinceNanos) {
+        return System.nanoTime() - sinceNanos > time.toNanos();
+    }
+
+    private static byte[] digest(byte[] value) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(value);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Writes views' changes to Kafka. */
+package dev.shunt.sinks;
