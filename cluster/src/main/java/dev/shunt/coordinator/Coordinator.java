@@ -86,13 +86,14 @@ final class Coordinator {
     Coordinator(long number, Surroundings surroundings, Optional<VersionReader> reader) {
         term = new LeaderTerm(number, surroundings, this::review);
         roster = new Roster(term);
-        prober = new Prober(term, roster);
         replicas = new ReplicaKeeper(term, roster);
         files = new FileKeeper(term, roster);
         pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
         semantics = new SemanticsKeeper(term, roster);
-        generations = new Generations(term, roster, pace, semantics);
+        lead = new LeadKeeper(term, roster);
+        generations = new Generations(term, roster, pace, semantics, lead);
+        prober = new Prober(term, roster, generations::mayStop);
         writes = new WriteIntake(term, roster, pace, generations);
         locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
@@ -113,7 +114,6 @@ final class Coordinator {
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
-        lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         upgrades = new Upgrades(term, roster, semantics);
         imports = new Imports(term);

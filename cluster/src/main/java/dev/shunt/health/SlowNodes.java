@@ -32,6 +32,9 @@ public final class SlowNodes {
     /** When all nodes get busy at once, their canaries show it up to this far apart. */
     private static final Duration CONFIRMATION = Duration.ofMillis(500);
 
+    /** A virtual machine's neighbours take its processors in bursts, which cost less than moving its shards twice. */
+    private static final Duration CONFIRMATION_IF_MILD = Duration.ofSeconds(5);
+
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
     private static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(15);
@@ -49,6 +52,7 @@ public final class SlowNodes {
         Duration askedAt = Duration.ZERO;
         Duration slowSince = Duration.ZERO;
         Duration probation = FIRST_PROBATION;
+        boolean mild;
 
         /** Gives the highest of the recent readings. */
         Latencies peakWith(Reading latest) {
@@ -72,6 +76,11 @@ public final class SlowNodes {
     /** Whether the node will count as slow in a moment, unless the next reports clear it. */
     public boolean isSuspect(NodeId node) {
         return histories.containsKey(node) && histories.get(node).suspectSince.isPresent();
+    }
+
+    /** Whether a slow node's processor is within twice the mark, so that it can still hand over its shards. */
+    public boolean isMild(NodeId node) {
+        return slow.containsKey(node) && histories.get(node).mild;
     }
 
     /** Whether a report could change a verdict, and so is worth a {@link #review} at once. */
@@ -113,6 +122,7 @@ public final class SlowNodes {
         });
         for (NodeId node : up.keySet()) {
             if (slow.containsKey(node)) {
+                histories.get(node).mild = isMild(slow.get(node), up.get(node), others(node, up));
                 reviewSlow(node, firstOver(0.5, up.get(node), others(node, up)).isEmpty(), up.keySet(), now);
             } else {
                 reviewWell(node, up.get(node), peaks, now);
@@ -125,10 +135,12 @@ public final class SlowNodes {
         History history = histories.get(node);
         Optional<Resource> worst = firstOver(1, own, others);
         history.suspectSince = worst.map(_ -> history.suspectSince.orElse(now));
+        history.mild = worst.filter(resource -> isMild(resource, own, others)).isPresent();
+        Duration confirmation = history.mild ? CONFIRMATION_IF_MILD : CONFIRMATION;
         // Older reports may be from before the others got busy too.
         long confirmations = peaks.keySet().stream()
                 .filter(other -> !other.equals(node)
-                        && hasLasted(history.suspectSince, CONFIRMATION, histories.get(other).askedAt))
+                        && hasLasted(history.suspectSince, confirmation, histories.get(other).askedAt))
                 .count();
         if (2 * confirmations > others.size()) {
             Resource resource = worst.orElseThrow();
@@ -168,6 +180,10 @@ public final class SlowNodes {
         history.wellSince = Optional.empty();
         history.slowSince = now;
         slow.put(node, resource);
+    }
+
+    private static boolean isMild(Resource resource, Latencies own, List<Latencies> others) {
+        return resource == Resource.PROCESSOR && firstOver(2, own, others).isEmpty();
     }
 
     /** The first resource whose canary takes this node longer than {@code share} of what counts as slow. */

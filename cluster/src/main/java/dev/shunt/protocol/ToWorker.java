@@ -101,6 +101,7 @@ public interface ToWorker {
      * @param lagging those of them of which some replica is behind or away
      * @param slowIn why this node counts as slow, if it does
      * @param relieved the slow or silent nodes that have lost all their leaders
+     * @param mayStop whether this node, which is stopping, has handed over all that it can
      */
     record Probe(
             long term,
@@ -116,7 +117,8 @@ public interface ToWorker {
             SortedSet<ShardId> lagging,
             Optional<Resource> slowIn,
             KeptFiles files,
-            SortedSet<NodeId> relieved) {}
+            SortedSet<NodeId> relieved,
+            boolean mayStop) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
@@ -139,7 +141,12 @@ public interface ToWorker {
             Latencies latencies,
             Optional<Resource> slowIn,
             List<Trail.Death> deaths,
-            List<StoreId> interruptedIn) {}
+            List<StoreId> interruptedIn,
+            ReadableShards readable,
+            boolean stopping) {}
+
+    /** Those of which a node has the latest epoch. */
+    record ReadableShards(long generation, SortedSet<ShardId> shards) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 

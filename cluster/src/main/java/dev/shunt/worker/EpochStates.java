@@ -2,8 +2,12 @@ package dev.shunt.worker;
 
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
+import dev.shunt.topology.ShardId;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The epochs that this node can still be asked to read. Scans use it from any thread. */
@@ -29,6 +33,16 @@ final class EpochStates {
 
     boolean has(EpochId epoch) {
         return states.containsKey(epoch);
+    }
+
+    /** None if this node does not have the epoch. */
+    SortedSet<ShardId> shardsOf(EpochId epoch) {
+        return new TreeSet<>(
+                Optional.ofNullable(states.get(epoch)).map(EpochState::shards).orElse(Set.of()));
+    }
+
+    boolean hasAnyBefore(EpochId epoch) {
+        return states.lowerKey(epoch) != null;
     }
 
     EpochState newest() {

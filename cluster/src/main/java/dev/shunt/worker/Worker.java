@@ -57,6 +57,7 @@ public final class Worker {
     private long newestGeneration;
     private Optional<EpochId> latest = Optional.empty();
     private int staleOrders;
+    private Optional<PlannedStop> stop = Optional.empty();
     private Optional<Resource> slowIn = Optional.empty();
 
     /** {@code incarnation} must differ from that of every earlier run of this node. */
@@ -128,6 +129,14 @@ public final class Worker {
         new SampleService(epochs, threads.scans).serve(transport);
     }
 
+    /** Has the coordinator move this node's work to others. Completes, with the reason, when there is no more to wait for. */
+    public CompletableFuture<String> handOver() {
+        return threads.loop.submit(() -> {
+            stop = stop.or(() -> Optional.of(new PlannedStop(threads.loop)));
+            return stop.orElseThrow().over();
+        });
+    }
+
     private Report probed(NodeId coordinator, Probe probe) {
         checkTerm(probe.term());
         readers.learn(coordinator, probe);
@@ -139,6 +148,7 @@ public final class Worker {
         epochs.retain(probe.retention());
         epochs.releaseUnpublished(probe.latest(), probe.generation());
         scans.cancelOrphans();
+        stop.ifPresent(planned -> planned.follow(probe, epochs));
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
             // During a large load the published epoch may itself take most of the memory, and cannot be given up.
@@ -167,7 +177,9 @@ public final class Worker {
                 speed.read(probe.slowIn()),
                 slowIn,
                 trail.deaths(),
-                trail.interruptedIn());
+                trail.interruptedIn(),
+                new ToWorker.ReadableShards(probe.latest().generation(), epochs.shardsOf(probe.latest())),
+                stop.isPresent());
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

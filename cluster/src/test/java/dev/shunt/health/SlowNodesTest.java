@@ -23,6 +23,18 @@ class SlowNodesTest {
     }
 
     @Test
+    void aBurstJustOverTheMarkCountsOnlyIfItLasts() {
+        Latencies usual = millis(14, 2, 2);
+        report(3, millis(90, 2, 2), usual, usual);
+        report(1, usual, usual, usual);
+        assertThat(nodes.all()).isEmpty();
+        report(6, millis(90, 2, 2), usual, usual);
+        assertThat(nodes.isMild(FIRST)).isTrue();
+        report(1, millis(300, 2, 2), usual, usual);
+        assertThat(nodes.isMild(FIRST)).isFalse();
+    }
+
+    @Test
     void twoOfFiveCanBeSlow() {
         flushesTake(1, 900, 900, 2, 3, 2);
         assertThat(nodes.all()).containsOnlyKeys(FIRST, new NodeId(1));

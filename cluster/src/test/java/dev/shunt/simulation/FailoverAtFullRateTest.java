@@ -105,9 +105,6 @@ class FailoverAtFullRateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "P50: so much is computed while a save takes 6 s that leaders never move back",
-            withExceptions = AssertionError.class)
     void soTheyDoIfItTakesTwiceAsLong() {
         cluster.crash(victim);
         world.runFor(ofSeconds(10));
@@ -120,7 +117,6 @@ class FailoverAtFullRateTest {
         assertThat(cluster.state().generation().leaders()).contains(victim);
     }
 
-    /** Holding writers for longer would let the leaders move, and break this. */
     @Test
     void meanwhileWritersAreServedInTime() {
         cluster.crash(victim);

@@ -216,7 +216,8 @@ class RareRacesTest {
                 new TreeSet<>(),
                 Optional.empty(),
                 KeptFiles.ALL,
-                new TreeSet<>());
+                new TreeSet<>(),
+                false);
 
         cluster.crash(node);
         cluster.revive(node);

@@ -36,6 +36,7 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,12 @@ final class SimulatedCluster implements Observer {
     }
 
     /** A node's present process, which may be dead. */
-    record Member(NodeProcess process, SimulatedThread coordinatorThread, SimulatedReplicas replicas, Client client) {}
+    record Member(
+            NodeProcess process,
+            SimulatedThread coordinatorThread,
+            SimulatedReplicas replicas,
+            Client client,
+            Worker worker) {}
 
     final World world;
     private final Map<NodeId, SimulatedTrail> trails = new HashMap<>();
@@ -159,6 +165,20 @@ final class SimulatedCluster implements Observer {
         network.resetConnectionsTo(node);
     }
 
+    /** As SIGTERM does. Completes once the process has ended, unless a fault ends it first. */
+    CompletableFuture<String> stop(NodeId node) {
+        var stopped = new CompletableFuture<String>();
+        var _ = member(node)
+                .worker
+                .handOver()
+                .thenAccept(reason -> world.after(Duration.ZERO, () -> {
+                    world.count("node: stopped, as " + reason, node);
+                    crash(node);
+                    stopped.complete(reason);
+                }));
+        return stopped;
+    }
+
     void cutPower(NodeId node) {
         world.trace("down", node);
         member(node).process.kill();
@@ -202,15 +222,15 @@ final class SimulatedCluster implements Observer {
                 background,
                 new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10)
                         .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)));
-        new Worker(
-                        process.incarnation(),
-                        threads,
-                        transport,
-                        replicas,
-                        loadFiles,
-                        gateway,
-                        slowIn -> read(process, slowIn))
-                .start();
+        var worker = new Worker(
+                process.incarnation(),
+                threads,
+                transport,
+                replicas,
+                loadFiles,
+                gateway,
+                slowIn -> read(process, slowIn));
+        worker.start();
         if (hasCanaries) {
             startCanaries(process);
         }
@@ -228,7 +248,7 @@ final class SimulatedCluster implements Observer {
                 new KeyReader(loadFiles, MemoryKeyHashes::new, background));
 
         var client = new Client(world, audits, gateway, loads);
-        members.put(node, new Member(process, coordinatorThread, replicas, client));
+        members.put(node, new Member(process, coordinatorThread, replicas, client, worker));
         traffic.join(client);
     }
 

@@ -24,11 +24,13 @@ import java.util.function.Consumer;
 /** Strikes at random: any faults at once, but never the loss of a second disk before the first is made good. */
 final class Storm {
     private static final Duration LONGEST_FAULT = ofSeconds(6);
+    private static final Duration LONGEST_STOP = ofSeconds(45);
     private static final Duration LONGEST_STALL = ofSeconds(3);
     private static final Duration LONGEST_SLOWNESS = ofSeconds(25);
 
     private enum Fault {
         CRASH,
+        STOP,
         POWER_CUT,
         BLACKOUT,
         PAUSE,
@@ -127,6 +129,7 @@ final class Storm {
         world.count("fault: " + fault, node);
         switch (fault) {
             case CRASH -> takeDown(node, cluster::crash);
+            case STOP -> restart(node);
             case POWER_CUT -> takeDown(node, cluster::cutPower);
             case BLACKOUT -> cluster.nodes().forEach(each -> takeDown(each, cluster::cutPower));
             case PAUSE -> takeDown(node, cluster::pause);
@@ -161,6 +164,23 @@ final class Storm {
         cluster.member(coordinator).coordinatorThread().stall(world.upTo(LONGEST_STALL));
         cut(winner, List.of(world.pick(cluster.nodes())), true, true);
         cluster.log.elect(winner);
+    }
+
+    /** The stop may come only in the calm, which waits for it. */
+    private void restart(NodeId node) {
+        if (!cluster.member(node).process().isRunning()) {
+            return;
+        }
+        var back = new CompletableFuture<Void>();
+        commands.add(back);
+        world.after(LONGEST_STOP, () -> back.complete(null));
+        var _ = cluster.stop(node)
+                .thenRun(() -> world.after(world.upTo(LONGEST_FAULT), () -> {
+                    if (over || !away.contains(node)) {
+                        cluster.revive(node);
+                    }
+                    back.complete(null);
+                }));
     }
 
     private void takeDown(NodeId node, Consumer<NodeId> how) {

@@ -32,6 +32,7 @@ import dev.shunt.sinks.SinkRunners;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
@@ -52,7 +53,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node: gateway, worker, perhaps a voter in the log, and the coordinator while it leads. It has no gentle way to stop. */
+/** One node: gateway, worker, perhaps a voter in the log, and the coordinator while it leads. */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -131,15 +132,15 @@ public final class Node {
                 transport,
                 () -> newestShape.get().nodes());
         canaries.start();
-        new Worker(
-                        incarnation,
-                        new Worker.Threads(new ThreadLoop("worker"), compute, background, builds),
-                        transport,
-                        replicas,
-                        loadFiles,
-                        gateway,
-                        canaries)
-                .start();
+        var worker = new Worker(
+                incarnation,
+                new Worker.Threads(new ThreadLoop("worker"), compute, background, builds),
+                transport,
+                replicas,
+                loadFiles,
+                gateway,
+                canaries);
+        worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
         var log = new RatisLog(
@@ -198,7 +199,13 @@ public final class Node {
                 settings.listenAddress(),
                 settings.peer().sqlPort());
         serveConsole(settings, new Console(settings.self(), gateway, logins, settings.credentials()));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(settings.self(), worker), "stop"));
         return removed;
+    }
+
+    private static void handOver(NodeId self, Worker worker) {
+        LOG.info("{} has been told to stop, and hands over its work", self);
+        LOG.info("{} stops, as {}", self, worker.handOver().join());
     }
 
     private static FoundingDiscovery discover(NodeSettings settings, NodeFolder folder, Founding saved) {

@@ -68,7 +68,7 @@ public final class Monitor {
         return new Vitals(
                 status(),
                 now,
-                generations.isServing(),
+                generations.readable().isPresent(),
                 state.journal().lastMigration(),
                 state.journal().reports(now).stream()
                         .mapToLong(MigrationReport::refusedSteps)

@@ -59,7 +59,8 @@ record CheckpointCopies(LeaderTerm term, Roster roster, List<NodeId> leaders) {
         var others = new TreeSet<>(followers);
         others.add(leader);
         var candidates = new ArrayList<>(term.shape().staying());
-        candidates.removeIf(node -> !usable.contains(node) || others.contains(node) || roster.isSlow(node));
+        candidates.removeIf(node ->
+                !usable.contains(node) || others.contains(node) || roster.isSlow(node) || roster.isStopping(node));
         Collections.rotate(candidates, shard.number());
         return candidates.stream()
                 .min(Comparator.<NodeId>comparingLong(node -> term.shape().neighbours(node, others))

@@ -12,6 +12,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +31,6 @@ final class Checkpointer {
     private static final double CONSOLIDATION = 1.5;
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
-    private static final Duration FRESH_FOR = Duration.ofMillis(200);
     private static final Duration SHORT_WAIT = Duration.ofMillis(200);
     private static final Duration IDLE_AFTER = Duration.ofSeconds(1);
     private static final double PRESSURE_THAT_FORCES = 0.35;
@@ -48,7 +48,7 @@ final class Checkpointer {
 
     private int unsavedEpochs;
     private Duration cutAt;
-    private Duration recordedAt;
+    private Duration lastSave = Duration.ZERO;
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
     private List<FillProgress> progress = List.of();
@@ -63,7 +63,6 @@ final class Checkpointer {
         this.workers = workers;
         copies = new CheckpointCopies(term, roster, workers.generation().leaders());
         cutAt = term.loop().now();
-        recordedAt = cutAt.minus(FRESH_FOR);
     }
 
     /** Fills wait until after a replay, so theirs is work that a failover loses but that would not hold up the frontier. */
@@ -100,8 +99,20 @@ final class Checkpointer {
         return unsavedEpochs == 0 && !saving ? 0 : Math.max(pressureAfterEpoch, roster.unsavedPressure());
     }
 
-    boolean isFresh() {
-        return !saving && (unsavedEpochs == 0 || term.loop().since(recordedAt).compareTo(FRESH_FOR) < 0);
+    boolean isSaving() {
+        return saving;
+    }
+
+    /** Whether the recorded checkpoint has all epochs so far. */
+    boolean holdEverything() {
+        return !saving && unsavedEpochs == 0;
+    }
+
+    /** How long the next may be expected to take, judging by the last. */
+    Duration timeToSave() {
+        return holdEverything()
+                ? Duration.ZERO
+                : Collections.max(List.of(lastSave, saving ? term.loop().since(cutAt) : Duration.ZERO));
     }
 
     /** A swap needs the next checkpoint, which could not be cut during an epoch that started before this one is recorded. */
@@ -177,7 +188,7 @@ final class Checkpointer {
             saving = false;
             debt.recorded();
             pressureAfterEpoch = 0;
-            recordedAt = term.loop().now();
+            lastSave = term.loop().since(cutAt);
         });
     }
 

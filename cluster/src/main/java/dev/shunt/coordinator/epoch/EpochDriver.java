@@ -55,6 +55,7 @@ final class EpochDriver {
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
     private final Stamper stamper;
+    private final Handover handover;
     private final ReplayDebt debt = new ReplayDebt();
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
@@ -107,6 +108,7 @@ final class EpochDriver {
         this.pace = pace;
         checkpoints = new Checkpointer(term, roster, workers, debt);
         stamper = new Stamper(term);
+        handover = new Handover(term.loop(), checkpoints);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
@@ -125,21 +127,13 @@ final class EpochDriver {
         busy = false;
     }
 
-    /** Whether a checkpoint has just been recorded, and no backfill would lose work. */
-    boolean isAtCheckpoint() {
-        return caughtUp && checkpoints.isFresh() && isNotBuilding();
-    }
-
-    boolean hasLittleToReplay() {
-        return debt.allowsAMove(timeForWaitingWrites());
+    Handover handover() {
+        return handover;
     }
 
     /** Only a checkpoint lessens the debt, so nobody waits while none can be taken. */
-    boolean holdsWriters(boolean beforeAMove) {
-        Duration most = beforeAMove && isNotBuilding() ? ReplayDebt.MOST_BEFORE_A_MOVE : ReplayDebt.MOST;
-        return caughtUp
-                && debt.holdsWriters(timeForWaitingWrites(), most, term.loop().now())
-                && checkpoints.canBeDurable();
+    boolean holdsWriters() {
+        return caughtUp && debt.holdsWriters(timeForWaitingWrites(), term.loop().now()) && checkpoints.canBeDurable();
     }
 
     boolean hasBuilt(RunningMigration running) {
@@ -170,19 +164,22 @@ final class EpochDriver {
         if (busy) {
             return;
         }
+        boolean paused = caughtUp && handover.pausesEpochs(builds.stream().anyMatch(MigrationBuild::hasWorkLeft));
         if (epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint())) {
             stampOrCut();
             return;
         }
-        if (checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
+        if (paused || checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
             return;
         }
         workOfUpTo(0).ifPresent(idle -> {
             enter(idle);
             // An epoch of writes does as much for the backfills, so they get one of their own only while none is due.
             boolean writesAreDue = hasWrites() && areWritesDue(urgent);
-            if (!writesAreDue && hasBackfillsLeft() && fills.orElseThrow().needsEpoch()) {
-                run(idle, fills.orElseThrow().order(), true);
+            if (!writesAreDue
+                    && hasBackfillsLeft()
+                    && (handover.needsEpoch() || fills.orElseThrow().needsEpoch())) {
+                run(idle, handover.amend(fills.orElseThrow().order()), true);
             } else if (writesAreDue
                     || isRedefined()
                     || stamper.wantsAnEpoch()
@@ -235,7 +232,7 @@ final class EpochDriver {
         writesTakenAt = term.loop().now();
         workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
             enter(work);
-            run(work, wantsToFill() ? fills.orElseThrow().order() : BuildOrder.NONE, false);
+            run(work, wantsToFill() ? handover.amend(fills.orElseThrow().order()) : BuildOrder.NONE, false);
         });
     }
 

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.change.MigrationReport;
-import dev.shunt.coordinator.placement.PlacementPolicy;
+import dev.shunt.coordinator.placement.LeadKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
@@ -14,25 +14,34 @@ import dev.shunt.ledger.Step;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.ShardId;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Keeps one generation running: when it breaks, a leader is slow, or leaders could be spread better, starts the next. */
+/** Keeps one generation running: when it breaks, a leader is slow or is stopping, or leaders could be spread better, starts the next. */
 public final class Generations {
     private static final Logger LOG = LoggerFactory.getLogger(Generations.class);
 
     /** Long enough for the next round of reports to show what went wrong. */
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+    private static final Duration HANDOVER_REVIEW_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SHORT_PAUSE = Duration.ofMillis(500);
+
+    /** A handover would cost it more than another node could gain it. */
+    private static final Duration SHORT_BUILD = Duration.ofSeconds(10);
+
+    /** Three epochs must still fit into the 10 s. */
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(6_500);
+
+    /** After that, reads wait rather than grow stale. */
+    private static final Duration PREDECESSOR_SERVES_FOR = Duration.ofSeconds(2);
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -40,20 +49,30 @@ public final class Generations {
     private final SemanticsKeeper semantics;
     private final EpochFailureHandler failures;
     private final FailingDisks disks;
+    private final LeaderChoice choice;
+    private final LeadKeeper lead;
     private final FullDisks fullDisks;
     private final DeferredWrites deferred;
     private Optional<EpochDriver> running = Optional.empty();
     private final LostRows.Marks scanMarks = new LostRows.Marks();
 
     private boolean starting;
-    private boolean wantsToMove;
+    private Duration handoverReviewedAt;
+    private Duration evenAt;
+    private Duration predecessorServesUntil;
+    private Optional<Generation> predecessor = Optional.empty();
 
-    public Generations(LeaderTerm term, Roster roster, Pace pace, SemanticsKeeper semantics) {
+    public Generations(LeaderTerm term, Roster roster, Pace pace, SemanticsKeeper semantics, LeadKeeper lead) {
+        this.lead = lead;
         this.semantics = semantics;
         this.term = term;
         this.roster = roster;
         this.pace = pace;
         disks = new FailingDisks(term, roster);
+        choice = new LeaderChoice(term, roster, disks);
+        handoverReviewedAt = term.loop().now();
+        evenAt = term.loop().now();
+        predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
         fullDisks = new FullDisks(term, roster);
         deferred = new DeferredWrites(term);
         failures = new EpochFailureHandler(term, fullDisks, deferred);
@@ -66,6 +85,11 @@ public final class Generations {
                 .isPresent();
     }
 
+    /** The one that reads go to. Until it has published, a generation that follows no failure leaves them to its predecessor. */
+    public Optional<Generation> readable() {
+        return isServing() ? Optional.of(term.state().generation()) : predecessor;
+    }
+
     /** No read may use an earlier point, though it has been published. */
     public CommitPoint servesFrom() {
         return running.map(EpochDriver::servesFrom).orElse(CommitPoint.START);
@@ -76,19 +100,33 @@ public final class Generations {
         return disks.isAvoided(node);
     }
 
-    /** Whether the leaders are the best placed, or every replica is ready and only a backfill keeps them from moving. */
+    /** Whether no node is stopping, and the leaders are the best placed, or every replica is ready and they wait for a backfill to pause. */
     public boolean hasSettled() {
-        return isBalanced()
-                || (running.filter(driver -> !driver.isNotBuilding()).isPresent()
-                        && disks.isEmpty()
-                        && allReplicasAreReady());
+        return roster.stopping().isEmpty()
+                && running.filter(driver -> choice.approves(leadersOf(driver))
+                                || (!driver.isNotBuilding() && disks.isEmpty() && choice.allReplicasAreReady()))
+                        .isPresent();
     }
 
-    private boolean isBalanced() {
-        return running.isPresent()
-                && disks.isEmpty()
-                && bestLeaders(roster::isSlow)
-                        .equals(Optional.of(running.get().workers().generation().leaders()));
+    /** Whether a node that is stopping has handed over all that others can take. */
+    public boolean mayStop(NodeId node) {
+        if (!roster.isStopping(node) || !roster.isSettled() || !roster.isCurrent()) {
+            return false;
+        }
+        return !canDoWithout(node)
+                || (isServing()
+                        && !leadersOf(running.orElseThrow()).contains(node)
+                        && !(node.equals(term.transport().self()) && lead.hasSuccessor()));
+    }
+
+    private boolean canDoWithout(NodeId node) {
+        return choice.forANewGeneration()
+                .filter(leaders -> !leaders.contains(node))
+                .isPresent();
+    }
+
+    private static List<NodeId> leadersOf(EpochDriver driver) {
+        return driver.workers().generation().leaders();
     }
 
     /** The running migrations, with what this generation has done for them since the last checkpoint, and then the queued. */
@@ -123,8 +161,14 @@ public final class Generations {
         fullDisks.review();
         deferred.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
-        running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
-        running.filter(EpochDriver::isAtCheckpoint).ifPresent(this::reviewBalance);
+        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::isTooSlowToHandOver))
+                .ifPresent(node -> abandon(node + " is slow"));
+        running.ifPresent(this::reviewHandover);
+        predecessor = isServing()
+                        || term.loop().now().compareTo(predecessorServesUntil) >= 0
+                        || term.ledger().hasUnpublishedLargeLoad()
+                ? Optional.empty()
+                : roster.lastToPublish();
         if (mayRepeatALostGeneration()) {
             skipGenerations();
         } else if (running.isPresent()) {
@@ -132,9 +176,7 @@ public final class Generations {
                 running.get().review(urgent);
             }
         } else if (!starting && roster.isSettled() && roster.isCurrent()) {
-            bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node))
-                    .filter(semantics::admits)
-                    .ifPresent(this::start);
+            choice.forANewGeneration().filter(semantics::admits).ifPresent(this::start);
         }
     }
 
@@ -144,7 +186,7 @@ public final class Generations {
 
     /** Whether more writes would make a failover take too long. */
     public boolean holdsWriters() {
-        return running.filter(driver -> driver.holdsWriters(wantsToMove)).isPresent();
+        return running.filter(EpochDriver::holdsWriters).isPresent();
     }
 
     /** Whether its backfills are done, though perhaps no checkpoint holds that yet. */
@@ -152,12 +194,44 @@ public final class Generations {
         return running.filter(driver -> driver.hasBuilt(migration)).isPresent();
     }
 
-    private void reviewBalance(EpochDriver driver) {
-        wantsToMove =
-                !term.ledger().needsEpochBeforeLoad() && disks.isEmpty() && allReplicasAreReady() && !isBalanced();
-        if (wantsToMove && driver.hasLittleToReplay()) {
-            abandon("its leaders are no longer the best placed");
+    private void reviewHandover(EpochDriver driver) {
+        Handover handover = driver.handover();
+        if (!handover.isReady() && term.loop().since(handoverReviewedAt).compareTo(HANDOVER_REVIEW_INTERVAL) < 0) {
+            return;
         }
+        handoverReviewedAt = term.loop().now();
+        pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
+        if (handover.isReady() && !lead.handOverIfStopping()) {
+            LOG.info(
+                    "generation {} hands over its shards",
+                    driver.workers().generation().number());
+            driver.workers().fail("it has handed over");
+            var _ = failures.generationEnded(driver.workers());
+            running = Optional.empty();
+            predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
+        }
+    }
+
+    /** Empty if none is wanted. A node that leads nothing costs only its share, so a long pause must first have been saved up. */
+    private Optional<Duration> pauseWorthAHandover(EpochDriver driver) {
+        List<NodeId> leaders = leadersOf(driver);
+        boolean isUneven = disks.isEmpty() && choice.allReplicasAreReady() && !choice.approves(leaders);
+        evenAt = isUneven ? evenAt : term.loop().now();
+        if (term.ledger().needsEpochBeforeLoad()) {
+            return Optional.empty();
+        }
+        if (roster.stopping().stream()
+                .anyMatch(node -> canDoWithout(node)
+                        && (leaders.contains(node)
+                                || (node.equals(term.transport().self()) && lead.hasSuccessor())))) {
+            return Optional.of(LONGEST_PAUSE);
+        }
+        if (choice.slowAmong(leaders, roster::isSlow).isPresent()) {
+            return Optional.of(ReplayDebt.MOST);
+        }
+        Duration waited = term.loop().since(evenAt);
+        return Optional.of(Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE)))
+                .filter(_ -> isUneven && (driver.isNotBuilding() || waited.compareTo(SHORT_BUILD) > 0));
     }
 
     /**
@@ -178,21 +252,6 @@ public final class Generations {
         }
     }
 
-    /** One that leads a shard which a node that is well could take. Waiting for a checkpoint would mean waiting for it. */
-    private Optional<NodeId> slowLeader() {
-        List<NodeId> leaders = running.orElseThrow().workers().generation().leaders();
-        if (leaders.stream().noneMatch(roster::isSlow)) {
-            return Optional.empty();
-        }
-        SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream()
-                .filter(shard -> candidates(shard, usable).stream()
-                        .anyMatch(node -> !roster.isSlow(node) && !roster.isSuspect(node)))
-                .map(shard -> leaders.get(shard.number()))
-                .filter(roster::isSlow)
-                .findFirst();
-    }
-
     private void abandon(String reason) {
         GenerationWorkers workers = running.orElseThrow().workers();
         LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
@@ -200,7 +259,7 @@ public final class Generations {
         workers.fail(reason);
         workers.diskShortage().ifPresent(fullDisks::generationEnded);
         running = Optional.empty();
-        wantsToMove = false;
+        predecessorServesUntil = term.loop().now();
         starting = true;
         term.afterwards(
                 failures.generationEnded(workers), () -> term.loop().schedule(RETRY_DELAY, () -> starting = false));
@@ -227,36 +286,5 @@ public final class Generations {
                         (_, fence) -> new ToWorker.StartGeneration(
                                 fence, workers.generation().number(), leaders, from.id()),
                         _ -> driver.ready()));
-    }
-
-    /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
-    private Optional<List<NodeId>> bestLeaders(Predicate<NodeId> lastResort) {
-        SortedSet<NodeId> usable = roster.usable();
-        var candidates = new ArrayList<List<NodeId>>();
-        for (ShardId shard : term.shape().shards()) {
-            List<NodeId> all = candidates(shard, usable);
-            List<NodeId> preferred = all.stream().filter(lastResort.negate()).toList();
-            candidates.add(preferred.isEmpty() ? all : preferred);
-        }
-        return candidates.stream().anyMatch(List::isEmpty)
-                ? Optional.empty()
-                : Optional.of(PlacementPolicy.leaders(candidates));
-    }
-
-    private List<NodeId> candidates(ShardId shard, SortedSet<NodeId> usable) {
-        List<NodeId> placed = term.state().placement().of(shard);
-        List<NodeId> holders =
-                roster.holders(shard, placed.stream().filter(usable::contains).toList());
-        return disks.bestOf(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
-    }
-
-    /** Whether every replica could take a leader now, but for those on slow nodes, which get none. */
-    private boolean allReplicasAreReady() {
-        SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream()
-                .allMatch(shard -> term.state().placement().of(shard).stream()
-                        .filter(node -> !roster.isSlow(node))
-                        .allMatch(
-                                node -> usable.contains(node) && roster.holds(node, shard) && !roster.isSuspect(node)));
     }
 }

@@ -13,17 +13,12 @@ final class ReplayDebt {
     /** A write may have waited for two epochs when a node falls silent, and the silence takes 3 s to notice. */
     static final Duration MOST = Duration.ofSeconds(3);
 
-    /** Leaders that move by choice should cost less than a failure does. */
-    static final Duration MOST_BEFORE_A_MOVE = Duration.ofSeconds(1);
-
     /** A checkpoint that takes longer must not stop ingest. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);
 
     private Duration beingSaved = Duration.ZERO;
     private Duration sinceCut = Duration.ZERO;
     private Optional<Duration> heldSince = Optional.empty();
-    private boolean holdRanOut;
-    private boolean lastHoldRanOut;
 
     /** Both times are upper bounds: a short epoch is mostly overhead, and the pace may allow for costlier rows. */
     void computed(Duration took, Duration atThePace) {
@@ -38,31 +33,19 @@ final class ReplayDebt {
     void recorded() {
         beingSaved = Duration.ZERO;
         heldSince = Optional.empty();
-        lastHoldRanOut = holdRanOut;
-        holdRanOut = false;
     }
 
     /** @param waiting what the writes that no epoch has computed yet will take */
-    boolean holdsWriters(Duration waiting, Duration most, Duration now) {
-        heldSince = owed(waiting).compareTo(most) < 0 ? Optional.empty() : heldSince.or(() -> Optional.of(now));
+    boolean holdsWriters(Duration waiting, Duration now) {
+        heldSince = owed(waiting).compareTo(MOST) < 0 ? Optional.empty() : heldSince.or(() -> Optional.of(now));
         boolean ranOut = heldSince
                 .filter(since -> now.minus(since).compareTo(LONGEST_HOLD) >= 0)
                 .isPresent();
-        holdRanOut |= ranOut;
         return isHolding() && !ranOut;
     }
 
     boolean isHolding() {
         return heldSince.isPresent();
-    }
-
-    /**
-     * Writers are let in until the bound is reached, so it is passed by a little. If saves outlast the holds, the debt never
-     * gets that low, and a move may owe as much as a failure, which still costs less as there is no silence to notice.
-     */
-    boolean allowsAMove(Duration waiting) {
-        Duration most = lastHoldRanOut ? MOST : MOST_BEFORE_A_MOVE;
-        return owed(waiting).compareTo(most.multipliedBy(3).dividedBy(2)) < 0;
     }
 
     private Duration owed(Duration waiting) {

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Tells every node what the log has decided, a few times a second. A node that does not answer counts as down. */
 public final class Prober {
@@ -33,11 +34,13 @@ public final class Prober {
 
     private final LeaderTerm term;
     private final Roster roster;
+    private final Predicate<NodeId> mayStop;
     private final Set<NodeId> beingTold = new HashSet<>();
     private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
     private int peersProbed;
 
-    public Prober(LeaderTerm term, Roster roster) {
+    public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop) {
+        this.mayStop = mayStop;
         this.term = term;
         this.roster = roster;
     }
@@ -125,7 +128,8 @@ public final class Prober {
                 lagging,
                 roster.slowIn(node),
                 term.ledger().keptFiles(),
-                relieved());
+                relieved(),
+                mayStop.test(node));
     }
 
     private SortedSet<NodeId> relieved() {

@@ -5,6 +5,7 @@ import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.health.SlowNodes;
 import dev.shunt.health.Throughput;
+import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -42,6 +43,7 @@ public final class Roster {
     /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
     public static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    private static final Duration PATIENCE_WITH_A_HANDOVER = Duration.ofSeconds(10);
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
 
     private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(100);
@@ -180,6 +182,11 @@ public final class Roster {
         return slow.all().containsKey(node);
     }
 
+    /** Whether the node is so slow, or has been slow for so long, that nobody should wait for it to hand over its shards. */
+    public boolean isTooSlowToHandOver(NodeId node) {
+        return isSlow(node) && (!slow.isMild(node) || slowFor(node).compareTo(PATIENCE_WITH_A_HANDOVER) > 0);
+    }
+
     public Optional<Resource> slowIn(NodeId node) {
         return Optional.ofNullable(slow.all().get(node));
     }
@@ -193,9 +200,36 @@ public final class Roster {
         return slow.isSuspect(node);
     }
 
-    /** Those of the nodes that are not slow, or all of them if those could not keep a copy durable. */
+    /** Whether the node has been told to stop, and waits for others to take over its work. */
+    public boolean isStopping(NodeId node) {
+        return up.containsKey(node) && up.get(node).stopping();
+    }
+
+    public List<NodeId> stopping() {
+        return up.keySet().stream().filter(this::isStopping).toList();
+    }
+
+    /** The generation of the latest epoch, if nodes that are well still have all its shards, whether or not it has ended. */
+    public Optional<Generation> lastToPublish() {
+        long number = term.ledger().latest().epoch().generation();
+        var leaders = new TreeMap<ShardId, NodeId>();
+        for (NodeId node : usable()) {
+            Report report = up.get(node);
+            if (report.readable().generation() == number
+                    && report.brokenGeneration() != number
+                    && !isTooSlowToHandOver(node)) {
+                report.readable().shards().forEach(shard -> leaders.put(shard, node));
+            }
+        }
+        return Optional.of(new Generation(number, List.copyOf(leaders.values())))
+                .filter(_ -> leaders.size() == term.shape().shardCount());
+    }
+
+    /** Those of the nodes that are neither slow nor stopping, or all of them if those could not keep a copy durable. */
     public List<NodeId> withoutSlow(Collection<NodeId> nodes) {
-        List<NodeId> fast = nodes.stream().filter(node -> !isSlow(node)).toList();
+        List<NodeId> fast = nodes.stream()
+                .filter(node -> !isSlow(node) && !isStopping(node))
+                .toList();
         return term.shape().isDurable(fast) ? fast : List.copyOf(nodes);
     }
 

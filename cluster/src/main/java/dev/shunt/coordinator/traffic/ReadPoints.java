@@ -4,6 +4,7 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.Generation;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
@@ -56,8 +57,8 @@ public final class ReadPoints {
 
     public void review() {
         confirm();
-        if (generations.isServing() && !confirmed.isEmpty()) {
-            answer();
+        if (!confirmed.isEmpty()) {
+            generations.readable().ifPresent(this::answer);
         }
         generations
                 .internalError()
@@ -83,18 +84,17 @@ public final class ReadPoints {
         refuse(confirmed.stream().map(Confirmed::question).toList());
     }
 
-    private void answer() {
+    private void answer(Generation generation) {
         // The log moves on meanwhile. In this order, one of the two is at least as new as any point that was given
         // before.
         Optional<Interim> interim = term.ledger().interim();
         ClusterState state = term.state();
         Optional<Frontier> whole = Optional.of(state.published())
-                .filter(published -> isOfThisGeneration(published, state))
-                .map(published -> new Frontier(
-                        withoutEndedHolds(published, state), state.generation().leaders()));
+                .filter(published -> isOf(published, generation))
+                .map(published -> new Frontier(withoutEndedHolds(published, state), generation.leaders()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
-        Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state) : whole;
+        Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation) : whole;
         confirmed.removeIf(waiting -> (waiting.question.request.interim() ? latest : whole)
                 .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
                 .filter(frontier -> frontier.publication().point().covers(generations.servesFrom()))
@@ -103,16 +103,16 @@ public final class ReadPoints {
     }
 
     /** Empty if reads have turned to a later version since; the next epoch will be of that. */
-    private Optional<Frontier> frontierAt(Interim interim, ClusterState state) {
+    private Optional<Frontier> frontierAt(Interim interim, ClusterState state, Generation generation) {
         Publication now = withoutEndedHolds(interim.publication(), state);
         Optional<Publication> before = Optional.of(withoutEndedHolds(state.published(), state))
-                .filter(earlier -> isOfThisGeneration(earlier, state)
+                .filter(earlier -> isOf(earlier, generation)
                         && earlier.point().equals(interim.from())
                         && FetchLayout.of(earlier).equals(FetchLayout.of(now)));
         return Optional.of(now)
-                .filter(_ -> isOfThisGeneration(now, state)
+                .filter(_ -> isOf(now, generation)
                         && now.version() >= state.published().version())
-                .map(_ -> new Frontier(now, state.generation().leaders(), Optional.of(interim), before));
+                .map(_ -> new Frontier(now, generation.leaders(), Optional.of(interim), before));
     }
 
     /** Nobody could get the layout of a hold that has ended, and reads must not have to wait for the next epoch. */
@@ -123,8 +123,8 @@ public final class ReadPoints {
                 _ -> true);
     }
 
-    private static boolean isOfThisGeneration(Publication publication, ClusterState state) {
-        return publication.epoch().generation() == state.generation().number();
+    private static boolean isOf(Publication publication, Generation generation) {
+        return publication.epoch().generation() == generation.number();
     }
 
     /** A large load is waited for as long as it takes, provided that it moves. */

@@ -244,10 +244,10 @@ public final class WriteIntake {
 
     /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
-        boolean open =
-                term.ledger().unpublishedRows() - largeLoadRows() < pace.unpublishedRows(!generations.isServing())
-                        && !generations.holdsWriters()
-                        && !roster.isDiskFull(0);
+        boolean open = term.ledger().unpublishedRows() - largeLoadRows()
+                        < pace.unpublishedRows(generations.readable().isEmpty())
+                && !generations.holdsWriters()
+                && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;

@@ -32,6 +32,7 @@ public final class BulkBuilder {
     final ShuffleMemory memory;
     final ScanCounts counts = new ScanCounts();
     final WorkContext sharedByScans;
+    volatile boolean scansArePaused;
     final ScanAdmission admission;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
@@ -83,6 +84,9 @@ public final class BulkBuilder {
     public BiConsumer<ShardId, Map<BackfillId, ShardSnapshot>> begin(
             long next, Program program, List<BackfillStart> starting, BuildOrder order) {
         retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
+        if (order.advances()) {
+            scansArePaused = order.scans().pauses();
+        }
         running.values().forEach(backfill -> backfill.beginEpoch(next, order));
         // What an earlier migration left unused is not the next one's.
         allowances

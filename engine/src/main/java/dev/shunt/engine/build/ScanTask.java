@@ -74,7 +74,10 @@ final class ScanTask implements BuildTask {
 
     @Override
     public boolean claimStep() {
-        return allowance.get() > 0 && builder.memory.allowsScans() && scan.tryAdmit();
+        return (rows != null || !builder.scansArePaused)
+                && allowance.get() > 0
+                && builder.memory.allowsScans()
+                && scan.tryAdmit();
     }
 
     @Override

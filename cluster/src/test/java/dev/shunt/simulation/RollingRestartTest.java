@@ -1,0 +1,119 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes are told to stop, and start again, while clients of the others read and write. */
+class RollingRestartTest {
+    private final List<Throwable> failures = new ArrayList<>();
+    private Rehearsal rehearsal;
+    private SimulatedCluster cluster;
+    private World world;
+    private Duration longestRead = Duration.ZERO;
+    private Optional<NodeId> readingNode = Optional.empty();
+
+    static Stream<Arguments> restarts() {
+        return LongStream.range(0, Long.getLong("simulation.seeds", 3))
+                .boxed()
+                .flatMap(seed -> Stream.of(Change.IN_PLACE, Change.FORK, Change.GREEN)
+                        .map(change -> Arguments.of(seed, change)));
+    }
+
+    @ParameterizedTest(name = "seed {0}: {1}")
+    @MethodSource("restarts")
+    void inMidMigrationNoReadFailsOrWaitsAndNoRowIsReadTwice(long seed, Change change) {
+        begin(change.rehearsal(seed));
+        var migration = cluster.operator.migrate(change.target());
+        world.runUntil("a scan", Calm.PATIENCE, () -> rehearsal.rowsScanned() > 0);
+        var nodes = new ArrayList<>(cluster.nodes());
+        Collections.rotate(nodes, (int) seed);
+        keepReading();
+
+        for (NodeId node : nodes) {
+            readingNode = nodes.stream().filter(other -> !other.equals(node)).findFirst();
+            assertThat(rehearsal.await(cluster.stop(node))).contains("no shard or read left");
+            world.runFor(ofSeconds(1));
+            cluster.revive(node);
+            world.runUntil(
+                    "it lead again",
+                    Calm.PATIENCE,
+                    () -> cluster.state().generation().leaders().contains(node));
+            world.runFor(ofMillis(500));
+        }
+        readingNode = Optional.empty();
+
+        assertThat(rehearsal.await(migration).orElseThrow().work())
+                .isNotEmpty()
+                .allMatch(work -> work.rowsRedone() == 0);
+        assertThat(rehearsal.rowsScanned()).isEqualTo(rehearsal.rowsSaved());
+        assertThat(world.counts()).containsKey("fill: resumed from a checkpoint");
+        assertThat(failures).isEmpty();
+        assertThat(longestRead).isLessThan(ofMillis(500));
+        rehearsal.finish();
+    }
+
+    @Test
+    void aNodeWaitsForAReadThatUsesItsShards() {
+        begin(new Rehearsal(1));
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        var read = cluster.member(coordinator).client().read(false, ofSeconds(10), _ -> true);
+        world.runFor(ofMillis(200));
+
+        var _ = cluster.stop(rehearsal.shardLeaderOtherThan(coordinator));
+
+        assertThat(rehearsal.await(read).rows()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void aWholeClusterStopsWithoutWaitingForSuccessors(int nodes) {
+        begin(new Rehearsal(1, Setup.steady().withNodes(nodes), Definition.PLAIN));
+
+        List<CompletableFuture<String>> stops =
+                cluster.nodes().stream().map(cluster::stop).toList();
+        world.runFor(ofSeconds(6));
+
+        assertThat(stops).allMatch(CompletableFuture::isDone);
+    }
+
+    private void begin(Rehearsal staged) {
+        rehearsal = staged;
+        cluster = staged.cluster;
+        world = staged.world;
+    }
+
+    private void keepReading() {
+        Duration began = world.now();
+        readingNode.ifPresent(node -> {
+            var _ = cluster.member(node)
+                    .client()
+                    .read(false, Duration.ZERO, _ -> true)
+                    .whenComplete((_, failure) -> {
+                        Optional.ofNullable(failure).ifPresent(failures::add);
+                        longestRead =
+                                Collections.max(List.of(longestRead, world.now().minus(began)));
+                    });
+        });
+        if (readingNode.isPresent() || longestRead.isZero()) {
+            world.after(ofMillis(100), this::keepReading);
+        }
+    }
+}
