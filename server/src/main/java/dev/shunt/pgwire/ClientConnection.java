@@ -33,6 +33,7 @@ final class ClientConnection implements Client {
     private final Replies replies;
     private final PreparedStatements statements = new PreparedStatements();
     private final StatementMemory memory = new StatementMemory();
+    private long warningsSent;
 
     ClientConnection(Line line) {
 
@@ -51,12 +52,18 @@ final class ClientConnection implements Client {
 
     @Override
     public void warn(SqlState state, String message) {
+        warningsSent++;
         replies.warning(state, message);
     }
 
     @Override
     public void flush() {
         backend.flush();
+    }
+
+    @Override
+    public long timesTold() {
+        return warningsSent + backend.flushes();
     }
 
     @Override

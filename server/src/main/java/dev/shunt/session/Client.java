@@ -14,6 +14,9 @@ public interface Client {
     /** Sends what has been given so far. */
     default void flush() {}
 
+    /** Grows whenever anything is sent to it, or it is given a warning. */
+    long timesTold();
+
     /** Asks for the data of a COPY. */
     InputStream requestCopyData(int columnCount);
 

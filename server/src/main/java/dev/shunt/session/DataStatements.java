@@ -41,6 +41,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -104,6 +105,14 @@ final class DataStatements {
                         .systemQuery()
                         .map(system -> system.perform(runner.run(query, parameters, snapshot), session))
                         .orElseGet(() -> runner.run(query, parameters, snapshot)));
+    }
+
+    /** For a query that is run again only while it {@code isAlone} in its transaction. One of the system's may act, and never is. */
+    Result.Rows queryAlone(Prepared statement, List<Object> parameters, BooleanSupplier isAlone) {
+        long told = client.timesTold();
+        return RetriedRead.of(
+                () -> query(statement, parameters),
+                () -> isAlone.getAsBoolean() && statement.systemQuery().isEmpty() && client.timesTold() == told);
     }
 
     /** With {@code analyze} it also runs the query, and says how many rows it gave in what time. */

@@ -40,6 +40,7 @@ public final class Session implements AutoCloseable {
     private final UserStatements users;
     private final Client client;
     private final TransactionBlock block;
+    private long statementsSinceReady;
     private final SubscribeStatements subscriptions;
     private final DataStatements data;
     private final Settings settings;
@@ -85,6 +86,7 @@ public final class Session implements AutoCloseable {
 
     /** The client has been told that it may send its next statement. */
     public void ready() {
+        statementsSinceReady = 0;
         activity().waiting(status(), settings.applicationName());
     }
 
@@ -141,6 +143,10 @@ public final class Session implements AutoCloseable {
         };
     }
 
+    private boolean isAlone() {
+        return statementsSinceReady == 1 && block.hasNothingPending();
+    }
+
     public DeclaredCursors cursors() {
         return block.cursors();
     }
@@ -148,9 +154,11 @@ public final class Session implements AutoCloseable {
     /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */
     public Result execute(Prepared statement, List<Object> parameters, boolean endsBatch) {
         admit(statement);
+        statementsSinceReady++;
         return switch (statement.command()) {
             case Command.Empty _ -> new Result.Empty();
-            case Command.Query _ -> data.query(statement, parameters);
+            case Command.Query _ ->
+                isAlone() ? data.queryAlone(statement, parameters, this::isAlone) : data.query(statement, parameters);
             case Command.Modify _ ->
                 endsBatch && block.hasNothingPending()
                         ? data.modifyAndCommit(statement, parameters)

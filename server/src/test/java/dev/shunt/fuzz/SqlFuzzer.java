@@ -75,6 +75,11 @@ public final class SqlFuzzer implements Client {
     }
 
     @Override
+    public long timesTold() {
+        return 0;
+    }
+
+    @Override
     public void warn(SqlState state, String message) {}
 
     @Override

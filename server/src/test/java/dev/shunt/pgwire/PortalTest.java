@@ -5,6 +5,8 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.testing.Postgres;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -12,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,22 @@ class PortalTest {
         Postgres.execute(other, "INSERT INTO item (id) VALUES (5)");
         query("DELETE FROM item");
         assertThat(execute("p", 0)).isEqualTo("DDDDCZ:T");
+    }
+
+    @Test
+    void aQueryThatLosesItsPointIsRunAgainOnlyIfNothingOfItWasSent() throws IOException {
+        var losing = new AtomicBoolean(true);
+        rig.database().beforeRow(() -> {
+            if (losing.getAndSet(false)) {
+                throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the read lost its point");
+            }
+        });
+        client.prepare("", IDS);
+        assertThat(execute("", 0)).isEqualTo("12DDDCZ:I");
+
+        losing.set(true);
+        client.prepare("", IDS).send('H');
+        assertThat(execute("", 0)).isEqualTo("12E(40001)Z:I");
     }
 
     @Test

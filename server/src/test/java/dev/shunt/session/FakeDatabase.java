@@ -90,6 +90,7 @@ public final class FakeDatabase implements Database {
     private Runnable beforeCommit = () -> {};
     private volatile Runnable beforeRows = () -> {};
     private Runnable beforeLookup = () -> {};
+    private volatile Runnable beforeRow = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
 
     public FakeDatabase(String tables) {
@@ -126,6 +127,10 @@ public final class FakeDatabase implements Database {
 
     public synchronized void beforeCommit(Runnable action) {
         beforeCommit = action;
+    }
+
+    public void beforeRow(Runnable action) {
+        beforeRow = action;
     }
 
     public synchronized void beforeLookup(Runnable action) {
@@ -537,6 +542,7 @@ public final class FakeDatabase implements Database {
             return new RowCursor() {
                 @Override
                 public Object[] next() {
+                    beforeRow.run();
                     rowsScanned.incrementAndGet();
                     return found.hasNext() ? found.next() : null;
                 }

@@ -33,6 +33,8 @@ public final class Backend {
 
     private final List<Gap> gaps = new ArrayList<>();
 
+    private long flushes;
+
     public Backend(OutputStream output) {
         this.output = output;
     }
@@ -124,7 +126,13 @@ public final class Backend {
         flush();
     }
 
+    /** How many times it has sent something. */
+    public long flushes() {
+        return flushes;
+    }
+
     public void flush() {
+        flushes += complete > 0 ? 1 : 0;
         closeGaps();
         write(buffer.array(), complete);
         buffer = buffer.capacity() > FIRST_CAPACITY ? ByteBuffer.allocate(FIRST_CAPACITY) : buffer.clear();
