@@ -195,7 +195,10 @@ final class ExpectedContents {
     /** Those of the rows that an input gives, negative where it retracts them. */
     double[] signedWeights(StoreInput input) {
         Flow flow = input.flow();
-        return of(flow.source()).rows().where(KeyOrigins.counted(flow)).select(List.of(flow.copies())).rows().stream()
+        Sample passed = flow.copies() instanceof Expression.Constant
+                ? givenBy(input)
+                : of(flow.source()).rows().where(KeyOrigins.counted(flow));
+        return passed.select(List.of(flow.copies())).rows().stream()
                 .mapToDouble(row -> row.values()[0] instanceof Long copies && copies < 0 ? -row.weight() : row.weight())
                 .toArray();
     }

@@ -6,6 +6,7 @@ import dev.shunt.expression.vector.VectorEvaluator;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,8 +40,10 @@ public final class ExpressionTimer {
 
     private static final long MOST_NANOS_AT_ONCE = 250_000_000;
 
-    /** After this, one estimate times each batch only once. */
-    private static final long MOST_NANOS = 2_000_000_000;
+    /** After this, one estimate times only {@link #LEAST_BATCHES} of each sample, once. */
+    private static final long MOST_NANOS = 600_000_000;
+
+    private static final int LEAST_BATCHES = 4;
 
     /** The columns are computed for the rows that pass the filter. Up to {@code freeNanos} for each row are not counted. */
     public record Formulas(Expression filter, List<Expression> columns, double freeNanos) {
@@ -61,13 +64,11 @@ public final class ExpressionTimer {
             this.rows = rows;
             nanos = new long[formulas];
             Arrays.fill(nanos, Long.MAX_VALUE);
-            for (int column = 0; column < rows.getFirst().length; column++) {
-                var values = new Object[rows.size()];
-                for (int row = 0; row < values.length; row++) {
-                    values[row] = rows.get(row)[column];
-                }
-                columns.put(column, Vectors.of(values, values.length));
-            }
+        }
+
+        Vector column(int index) {
+            return columns.computeIfAbsent(
+                    index, _ -> Vectors.of(rows.stream().map(row -> row[index]).toArray(), rows.size()));
         }
 
         boolean tookNoTime() {
@@ -97,19 +98,25 @@ public final class ExpressionTimer {
         List<Compiled> compiled =
                 formulas.stream().map(each -> compile(each, compiler)).toList();
         double warmUpRows = Math.min(ROWS_TO_WARM_UP, PART_FOR_WARMING_UP * rowsInQuestion);
-        List<Trial> trials = trials(sample, formulas.size());
+        int count = Math.ceilDiv(sample.rows().size(), ROWS_OF_A_BATCH);
+        var trials = new ArrayList<Trial>();
         long start = clock.getAsLong();
         for (int runs = 1; ; runs++) {
-            Trial trial = trials.get((runs - 1) % trials.size());
+            if (runs <= count) {
+                trials.add(trial(sample, runs - 1, count, formulas.size()));
+            }
+            Trial trial = trials.get((runs - 1) % count);
             // Under a limit of its own, as long values are let go after each batch.
             var _ = SampleLimit.call(() -> run(trial, compiled));
-            double[] nanos = mean(trials.subList(0, Math.min(runs, trials.size())), formulas, compiled);
+            double[] nanos = mean(trials, formulas, compiled);
             long took = clock.getAsLong() - start;
             double inAll = Arrays.stream(nanos).sum();
             boolean hasNothingToGain = inAll == 0 || trials.stream().allMatch(Trial::tookNoTime);
             boolean isWarm = (double) runs * ROWS_OF_A_BATCH >= warmUpRows || spent + took > MOST_NANOS_TO_WARM_UP;
             boolean isSure = isWarm && took >= PART_FOR_TIMING * rowsInQuestion * inAll;
-            boolean settled = runs >= trials.size() && (hasNothingToGain || isSure || spent + took > MOST_NANOS);
+            boolean settled = spent + took > MOST_NANOS
+                    ? runs >= Math.min(count, LEAST_BATCHES)
+                    : runs >= count && (hasNothingToGain || isSure);
             if (settled || took > MOST_NANOS_AT_ONCE) {
                 spent += took;
                 return nanos;
@@ -132,20 +139,16 @@ public final class ExpressionTimer {
         return result;
     }
 
-    private static List<Trial> trials(Sample sample, int formulas) {
-        int size = sample.rows().size();
-        int count = Math.ceilDiv(size, ROWS_OF_A_BATCH);
-        return IntStream.range(0, count)
-                .mapToObj(first -> new Trial(
-                        IntStream.iterate(first, row -> row < size, row -> row + count)
-                                .mapToObj(row -> sample.rows().get(row).values())
-                                .toList(),
-                        formulas))
-                .toList();
+    private static Trial trial(Sample sample, int first, int stride, int formulas) {
+        return new Trial(
+                IntStream.iterate(first, row -> row < sample.rows().size(), row -> row + stride)
+                        .mapToObj(row -> sample.rows().get(row).values())
+                        .toList(),
+                formulas);
     }
 
     private Trial run(Trial trial, List<Compiled> compiled) {
-        Batch batch = Batch.of(trial.rows.size(), trial.columns::get);
+        Batch batch = Batch.of(trial.rows.size(), trial::column);
         for (int index = 0; index < compiled.size(); index++) {
             metered = 0;
             Batch passed = batch.where(compiled.get(index).filter.evaluate(batch));

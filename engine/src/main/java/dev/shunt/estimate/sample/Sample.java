@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Some rows that stand for all those of a store, a source or a flow. */
-public record Sample(List<Row> rows) {
+/** Some rows that stand for all those of a store, a source or a flow, of which there are {@code size}. */
+public record Sample(List<Row> rows, double size) {
     public static final Sample EMPTY = new Sample(List.of());
     public static final Sample UNIT = new Sample(List.of(new Row(new Object[0], 1, 0)));
 
@@ -30,6 +30,10 @@ public record Sample(List<Row> rows) {
         Row scaled(double factor) {
             return new Row(values, weight * factor, run);
         }
+    }
+
+    public Sample(List<Row> rows) {
+        this(rows, weightOf(rows));
     }
 
     /** A row that was drawn before its store gained columns gets values for those. */
@@ -74,8 +78,7 @@ public record Sample(List<Row> rows) {
         return values;
     }
 
-    /** How many rows there are in all. */
-    public double size() {
+    private static double weightOf(List<Row> rows) {
         double size = 0;
         for (Row row : rows) {
             size += row.weight;
