@@ -8,17 +8,22 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.change.Units;
+import dev.shunt.testing.Eventually;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -159,6 +164,45 @@ class AdmissionIT {
         MigrationReport done = cluster.apply(TABLE + view.formatted(side), "--max-disk", "1GB");
 
         assertThat(done.estimate().rowsWritten()).isBetween(5_500L, 22_000L);
+    }
+
+    @Test
+    void aHeldVersionThatOutgrowsItsDiskIsRolledBack() throws SQLException {
+        String tables = TABLE + "CREATE TABLE notes (id BIGINT PRIMARY KEY, code TEXT);";
+        cluster.apply(tables);
+        long limit = 2 << 20;
+        long held = cluster.apply(
+                        tables + "CREATE VIEW codes AS SELECT code, count(*) FROM notes GROUP BY 1;",
+                        "--hold",
+                        "--max-disk",
+                        "2MB")
+                .id();
+
+        int rows = 0;
+        try (Connection connection = cluster.connect(0)) {
+            // A code has 16 random bytes, so no packing can keep more of them within the limit.
+            while (rows < limit / 16 && endOf(held).isEmpty()) {
+                Postgres.execute(
+                        connection,
+                        IntStream.range(rows, rows += 5_000)
+                                .mapToObj(id -> "(%d, '%s')"
+                                        .formatted(
+                                                id,
+                                                UUID.nameUUIDFromBytes(
+                                                        BigInteger.valueOf(id).toByteArray())))
+                                .collect(Collectors.joining(",", "INSERT INTO notes VALUES ", "")));
+            }
+        }
+
+        Eventually.eventually(() -> assertThat(endOf(held)).isPresent());
+        assertThat(endOf(held).orElseThrow().detail()).contains("while it was held", "--max-disk is 2");
+        assertThat(rows).as("rows until then").isGreaterThan(10_000);
+    }
+
+    private static Optional<MigrationReport> endOf(long migration) {
+        return history().migrations().stream()
+                .filter(each -> each.id() == migration && each.phase() == Phase.ROLLED_BACK)
+                .findFirst();
     }
 
     private static Result refuse(String graph, String... flags) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param undoing whether the fills are those that bring back what a rebuild stopped
  * @param finished every fill has reached its end on every shard
  * @param rowsRescannedByFill those of the scanned rows that a backfill read again, as a failover had lost its work
- * @param diskBytesByNode what the checkpoints have put on each disk for the stores that the migration writes
+ * @param diskBytesByNode the most that the migration's runs have taken of each disk at any checkpoint
  * @param rowsReachedByScan the furthest that each backfill has come in each of its sources, saved or not
  */
 public record FillProgress(
@@ -73,31 +73,16 @@ public record FillProgress(
         return List.copyOf(all.values());
     }
 
-    /** A checkpoint's bytes are known only for all migrations together, so they are divided by the rows that each wrote. */
-    public static List<FillProgress> savedIn(List<FillProgress> all, Map<NodeId, Long> diskBytes) {
-        double total = all.stream().mapToLong(FillProgress::weight).sum();
-        return all.stream()
-                .map(each -> {
-                    var own = new TreeMap<>(diskBytes);
-                    own.replaceAll((_, bytes) -> Math.round(bytes * (each.weight() / total)));
-                    return new FillProgress(
-                            each.migration,
-                            each.undoing,
-                            each.finished,
-                            each.rowsScannedByFill,
-                            each.rowsRescannedByFill,
-                            each.rowsWrittenByStore,
-                            own,
-                            each.rowsReachedByScan);
-                })
-                .toList();
-    }
-
-    private long weight() {
-        return 1
-                + rowsWrittenByStore.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
+    public FillProgress taking(Map<NodeId, Long> diskBytes) {
+        return new FillProgress(
+                migration,
+                undoing,
+                finished,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytes,
+                rowsReachedByScan);
     }
 
     List<TableWork> byTable(Plan plan) {
@@ -161,8 +146,8 @@ public record FillProgress(
                 sum(rowsScannedByFill, later.rowsScannedByFill),
                 sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
-                sum(diskBytesByNode, later.diskBytesByNode),
-                furthest(later.rowsReachedByScan));
+                most(diskBytesByNode, later.diskBytesByNode),
+                most(rowsReachedByScan, later.rowsReachedByScan));
     }
 
     public FillProgress at(Map<ScanId, ScanCount> scans) {
@@ -176,17 +161,17 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytesByNode,
-                furthest(reached));
+                most(rowsReachedByScan, reached));
     }
 
     public long rowsReached(ScanId scan) {
         return rowsReachedByScan.getOrDefault(scan, 0L);
     }
 
-    private Map<ScanId, Long> furthest(Map<ScanId, Long> others) {
-        var all = new TreeMap<>(others);
-        rowsReachedByScan.forEach((scan, rows) -> all.merge(scan, rows, Math::max));
-        return all;
+    private static <K extends Comparable<K>> Map<K, Long> most(Map<K, Long> first, Map<K, Long> second) {
+        var most = new TreeMap<>(first);
+        second.forEach((key, amount) -> most.merge(key, amount, Math::max));
+        return most;
     }
 
     private static <K extends Comparable<K>> Map<K, Long> sum(Map<K, Long> first, Map<K, Long> second) {

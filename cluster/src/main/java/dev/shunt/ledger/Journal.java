@@ -6,6 +6,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.AddedState;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.MigrationHistory.Ended;
@@ -19,6 +20,7 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -129,6 +131,15 @@ public record Journal(
                         last.submission().message(),
                         last.edits())));
         return past;
+    }
+
+    /** What each migration builds beside the live state, by its number. */
+    public Map<Long, AddedState> addedState() {
+        return running.stream()
+                .filter(RunningMigration::isInTransition)
+                .collect(Collectors.toMap(
+                        each -> each.migration().id(),
+                        each -> AddedState.between(live.dataflow(), each.plan().transition())));
     }
 
     /** The disk that the running migrations were promised on a node, and have not used yet. */

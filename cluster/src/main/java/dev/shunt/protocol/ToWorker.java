@@ -2,6 +2,7 @@ package dev.shunt.protocol;
 
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.ShardWork;
+import dev.shunt.dataflow.AddedState;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Semantics;
@@ -204,7 +205,8 @@ public interface ToWorker {
             EpochId after,
             CheckpointId parent,
             CheckpointId checkpoint,
-            Map<ShardId, Followers> followers) {}
+            Map<ShardId, Followers> followers,
+            Map<Long, AddedState> migrations) {}
 
     /** Lets each shard scan so many more rows for its backfills. */
     record GrantScans(Fence fence, long generation, ScanGrant scans) {}
@@ -214,8 +216,8 @@ public interface ToWorker {
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 
-    /** {@code migrationBytes} is the part of each shard's file that holds what a migration writes. */
-    record Saved(Map<ShardId, SortedSet<NodeId>> holders, Map<ShardId, Long> migrationBytes) {
+    /** {@code migrationBytes} is the disk that each migration takes in each shard. */
+    record Saved(Map<ShardId, SortedSet<NodeId>> holders, Map<ShardId, Map<Long, Long>> migrationBytes) {
         public static Saved together(List<Saved> parts) {
             var all = new Saved(new TreeMap<>(), new TreeMap<>());
             for (Saved part : parts) {
@@ -225,10 +227,10 @@ public interface ToWorker {
             return all;
         }
 
-        public Map<NodeId, Long> migrationBytesByNode() {
+        public Map<NodeId, Long> bytesByNode(long migration) {
             var bytes = new TreeMap<NodeId, Long>();
-            holders.forEach(
-                    (shard, nodes) -> nodes.forEach(node -> bytes.merge(node, migrationBytes.get(shard), Long::sum)));
+            holders.forEach((shard, nodes) -> nodes.forEach(
+                    node -> bytes.merge(node, migrationBytes.get(shard).getOrDefault(migration, 0L), Long::sum)));
             return bytes;
         }
     }

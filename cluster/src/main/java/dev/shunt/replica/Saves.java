@@ -116,8 +116,7 @@ final class Saves {
         state.followers = followers;
         return resources.submit(() -> {
             Cut.Written written = write(cut);
-            return new ShardReplicas.Save(
-                    stageEverywhere(shard, written, followers, state.upcoming), written.bytesBySpace());
+            return new ShardReplicas.Save(stageEverywhere(shard, written, followers, state.upcoming), written.runs());
         });
     }
 

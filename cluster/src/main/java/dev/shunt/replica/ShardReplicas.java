@@ -2,6 +2,7 @@ package dev.shunt.replica;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.state.HeldRun;
 import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -12,7 +13,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * This node's copies of shards. A checkpoint is a manifest and the immutable files that it names. It is first staged,
@@ -76,16 +77,9 @@ public interface ShardReplicas {
 
     /**
      * @param holders the nodes, this one included, that now hold it; a follower that fails or is late is left out
-     * @param bytesBySpace each space's part of the new files
+     * @param runs lists all the checkpoint's runs
      */
-    record Save(SortedSet<NodeId> holders, Map<Space, Long> bytesBySpace) {
-        public long bytesOf(Predicate<Space> spaces) {
-            return bytesBySpace.keySet().stream()
-                    .filter(spaces)
-                    .mapToLong(bytesBySpace::get)
-                    .sum();
-        }
-    }
+    record Save(SortedSet<NodeId> holders, Supplier<List<HeldRun>> runs) {}
 
     /**
      * Shares of the memory that is allowed for each purpose; 1 is the limit.

@@ -22,7 +22,6 @@ import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
-import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
@@ -33,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +49,7 @@ final class GenerationRun {
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
+    private final Map<ShardId, MigrationDisk> migrationDisks = new HashMap<>();
     private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
     private final WriteMeter meter = new WriteMeter();
     private volatile Engine engine;
@@ -182,21 +181,14 @@ final class GenerationRun {
     }
 
     private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
-        Set<StoreId> migrating;
-        try {
-            migrating = engine.migratingStores(shard);
-        } catch (StorageException noLongerLed) {
-            // It fails the checkpoint, as the save itself would have.
-            return CompletableFuture.failedFuture(noLongerLed);
-        }
+        MigrationDisk disk = migrationDisks.computeIfAbsent(shard, _ -> new MigrationDisk());
         return replicas.save(
                         shard,
                         order.parent(),
                         order.checkpoint(),
                         order.followers().get(shard))
                 .thenApply(save -> new Saved(
-                        Map.of(shard, save.holders()),
-                        Map.of(shard, save.bytesOf(space -> migrating.contains(space.store())))));
+                        Map.of(shard, save.holders()), Map.of(shard, disk.weigh(order.migrations(), save.runs()))));
     }
 
     CompletableFuture<Saved> saved(CheckpointId checkpoint) {

@@ -193,9 +193,7 @@ class FullDiskTest {
             public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
                 var _ = reply.thenAccept(answer -> {
                     if (answer instanceof ToWorker.Saved saved) {
-                        saved.holders()
-                                .keySet()
-                                .forEach(shard -> saved.migrationBytes().put(shard, 1L << 30));
+                        saved.migrationBytes().values().forEach(bytes -> bytes.replaceAll((_, _) -> 1L << 30));
                     }
                 });
             }

@@ -2,7 +2,6 @@ package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
@@ -25,7 +24,6 @@ import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -178,11 +176,6 @@ public final class Engine {
                                     state, (Store.Output) program.node(id).store())
                             .stamp(stamp, state, work));
         }
-    }
-
-    /** The stores that a migration writes on a led shard. Call it between epochs, after the first. */
-    public Set<StoreId> migratingStores(ShardId shard) {
-        return shards.get(shard).migratingStores();
     }
 
     /** The rows or entries written to a store on all the led shards so far. Call it between epochs. */

@@ -215,25 +215,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Keeping a held version fresh does not count against --max-disk",
-            withExceptions = AssertionError.class)
-    void theDiskBoundCoversAVersionThatIsHeldForADay() {
-        loadScans();
-        Plan plan = rig.plan(
-                with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"),
-                new PlanOptions(false, false, false, Optional.empty()).holding(true));
-        StoreId scans = rig.live().catalog().tables().get("scans").store().id();
-
-        Forecast forecast =
-                rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(scans, 1_000.0)), Budget.UNLIMITED);
-
-        assertThat(forecast.estimate().diskBytes())
-                .as("the bound on disk, against one byte for each parcel that the held version gains")
-                .isGreaterThan(86_400 * 1_000L);
-    }
-
-    @Test
     void aChangeThatLeavesTooLittleForThePresentWritesIsRefused() {
         loadScans();
         Plan plan = rig.plan(with("SELECT parcel, sum(kg) FROM scans GROUP BY 1"));

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.AddedState;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Step;
@@ -157,9 +158,10 @@ final class Checkpointer {
         unsavedEpochs = 0;
         progress = List.of();
         SortedSet<NodeId> usable = roster.usable();
+        Map<Long, AddedState> added = term.state().journal().addedState();
         workers.order(
                 ToWorker.CUT,
-                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, copies.followers(node, usable)),
+                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, copies.followers(node, usable), added),
                 _ -> {
                     resume.run();
                     workers.order(
@@ -180,13 +182,16 @@ final class Checkpointer {
         warnIfOnOneHost(holders);
         var step = new Step.RecordCheckpoint(
                 checkpoint,
-                FillProgress.savedIn(filled, saved.migrationBytesByNode()),
+                filled.stream()
+                        .map(each -> each.taking(saved.bytesByNode(each.migration())))
+                        .toList(),
                 term.loop().wallMillis());
         workers.record(step, () -> {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);
             saving = false;
             debt.recorded();
+            HoldLimits.enforce(term, saved);
             pressureAfterEpoch = 0;
             lastSave = term.loop().since(cutAt);
         });

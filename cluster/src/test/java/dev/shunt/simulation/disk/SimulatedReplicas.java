@@ -6,6 +6,7 @@ import dev.shunt.replica.Followers;
 import dev.shunt.replica.Replication;
 import dev.shunt.replica.Replication.Receipt;
 import dev.shunt.replica.ShardReplicas;
+import dev.shunt.replica.ShardReplicas.Pressure;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.CheckpointId;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -123,7 +123,7 @@ public final class SimulatedReplicas implements ShardReplicas {
             }
             SortedSet<NodeId> holders = replication.holders();
             holders.add(transport.self());
-            return new Save(holders, Map.of());
+            return new Save(holders, List::of);
         });
     }
 

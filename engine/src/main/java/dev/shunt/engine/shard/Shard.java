@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** What the engine knows of a led shard between epochs. All of it that counts can be read again from the state. */
@@ -89,12 +88,7 @@ public final class Shard {
         return rowsWrittenByStore.get(store.number());
     }
 
-    /** The stores that a migration writes: its forks, and those that it fills. */
-    public Set<StoreId> migratingStores() {
-        return Set.copyOf(migrating);
-    }
-
-    /** {@link #written} for each of those, by its number. */
+    /** {@link #written} for each store that a migration forks or fills, by its number. */
     Map<Integer, Long> migrationWrites() {
         Map<Integer, Long> written = new TreeMap<>();
         migrating.forEach(store -> written.put(store.number(), written(store)));

@@ -20,8 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A shard at one seal, on its way to being a checkpoint. The runs on the heap go into one file, each trace's as one run, and a section
@@ -45,9 +45,9 @@ public final class Cut {
 
     /**
      * @param newFiles those that the parent does not have, which may be unflushed
-     * @param bytesBySpace of the runs in those
+     * @param runs lists all the checkpoint's runs
      */
-    public record Written(Manifest manifest, List<RunFile> newFiles, Map<Space, Long> bytesBySpace) {}
+    public record Written(Manifest manifest, List<RunFile> newFiles, Supplier<List<HeldRun>> runs) {}
 
     /** The runs that a checkpoint has written, for the next seal to take. */
     record Filed(Replacements replacements, RunFile file) {}
@@ -117,7 +117,7 @@ public final class Cut {
                     onFiled.accept(filed);
                 });
             }
-            finish(spaces, changed.keySet(), sections);
+            finish(spaces, sections);
         }
         return written;
     }
@@ -187,8 +187,7 @@ public final class Cut {
         }
     }
 
-    private void finish(
-            Map<Space, SpaceContents> spaces, Set<Space> changed, Map<Manifest.Section, Set<Space>> sections) {
+    private void finish(Map<Space, SpaceContents> spaces, Map<Manifest.Section, Set<Space>> sections) {
         Set<RunFile> fresh = new LinkedHashSet<>(files.values());
         for (RunFile file : parent.manifest().files()) {
             fresh.remove(file);
@@ -196,20 +195,27 @@ public final class Cut {
                 include(file);
             }
         }
-        var counted = new HashSet<Run>();
-        var bytes = new TreeMap<Space, Long>();
-        for (Space space : changed) {
-            for (FileRun run : spaces.get(space).filed()) {
-                if (fresh.contains(run.saved().file()) && counted.add(run)) {
-                    bytes.merge(space, run.saved().bytes(), Long::sum);
-                }
-            }
-        }
         var manifest = new Manifest(id, List.copyOf(files.values()), List.copyOf(sections.keySet()));
-        written = new Written(manifest, List.copyOf(fresh), bytes);
+        written = new Written(manifest, List.copyOf(fresh), () -> runsOf(spaces, fresh));
         saved = new SavedSpaces(manifest, spaces, sections);
         sealed = Map.of();
         earlier = List.of();
+    }
+
+    private static List<HeldRun> runsOf(Map<Space, SpaceContents> spaces, Set<RunFile> fresh) {
+        var runs = new ArrayList<HeldRun>();
+        spaces.forEach((space, contents) -> contents.traces().forEach((part, trace) -> {
+            for (Run run : trace.runs()) {
+                if (run instanceof FileRun filed) {
+                    runs.add(new HeldRun(
+                            space,
+                            part,
+                            filed.saved(),
+                            fresh.contains(filed.saved().file())));
+                }
+            }
+        }));
+        return runs;
     }
 
     void release() {
