@@ -197,6 +197,7 @@ class AdmissionIT {
         Eventually.eventually(() -> assertThat(endOf(held)).isPresent());
         assertThat(endOf(held).orElseThrow().detail()).contains("while it was held", "--max-disk is 2");
         assertThat(rows).as("rows until then").isGreaterThan(10_000);
+        cluster.apply(TABLE, "--allow-data-loss");
     }
 
     private static Optional<MigrationReport> endOf(long migration) {

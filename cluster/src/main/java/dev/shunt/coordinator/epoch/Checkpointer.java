@@ -161,7 +161,8 @@ final class Checkpointer {
         Map<Long, AddedState> added = term.state().journal().addedState();
         workers.order(
                 ToWorker.CUT,
-                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, copies.followers(node, usable), added),
+                (node, fence) ->
+                        new ToWorker.CutCheckpoint(fence, after, parent, id, copies.followers(node, usable), added),
                 _ -> {
                     resume.run();
                     workers.order(
