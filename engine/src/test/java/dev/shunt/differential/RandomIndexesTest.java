@@ -15,4 +15,10 @@ class RandomIndexesTest {
         var rebuilds = new RandomRebuildsTest();
         Seeds.run(4, (dice, oracle) -> rebuilds.runChain(dice.withIndexes(), oracle));
     }
+
+    @Test
+    void andThroughMigrationsSideBySide() throws Exception {
+        var teams = new RandomSideBySideTest();
+        Seeds.run(3, (dice, oracle) -> teams.runTeam(dice.withIndexes(), oracle));
+    }
 }

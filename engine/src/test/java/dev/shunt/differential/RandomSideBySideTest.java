@@ -43,15 +43,17 @@ class RandomSideBySideTest {
 
     @Test
     void everyReadEqualsSomeSwappedVersion() throws Exception {
-        Seeds.run(10, (dice, oracle) -> {
-            Scenario scenario = Scenario.draw(dice, oracle, 7);
-            try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
-                graph.epoch(scenario.load(), 0);
-                new Team(dice, oracle, graph).work();
-            }
-        });
+        Seeds.run(10, this::runTeam);
         System.out.println(statistics);
         assertThat(statistics.toString()).contains("swapped into a later version");
+    }
+
+    void runTeam(Dice dice, Oracle oracle) throws SQLException {
+        Scenario scenario = Scenario.draw(dice, oracle, 7);
+        try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
+            graph.epoch(scenario.load(), 0);
+            new Team(dice, oracle, graph).work();
+        }
     }
 
     private final class Team {

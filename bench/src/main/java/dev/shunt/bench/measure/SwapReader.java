@@ -23,10 +23,11 @@ public record SwapReader(Connection connection, boolean whole) {
     private static final int FIRST_ROWS = 1_000;
 
     public ReadsAfterSwap read(String change, Graph before, Graph after) throws SQLException {
-        Set<String> unedited = before.views().stream().map(ViewDefinition::sql).collect(Collectors.toSet());
+        Set<String> unedited =
+                before.readableViews().stream().map(ViewDefinition::sql).collect(Collectors.toSet());
         var reads = new ArrayList<ViewRead>();
         try (Statement statement = connection.createStatement()) {
-            for (ViewDefinition view : after.views()) {
+            for (ViewDefinition view : after.readableViews()) {
                 if (!unedited.contains(view.sql())) {
                     String query = whole
                             ? countEveryColumn(statement, view.name())

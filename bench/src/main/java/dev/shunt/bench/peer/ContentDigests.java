@@ -29,7 +29,7 @@ public record ContentDigests(Map<String, Digest> digests) {
         Graph graph = new GraphReader().read(workload.lastGraph());
         var names = new ConcurrentLinkedQueue<>(Stream.concat(
                         graph.tables().stream().map(TableDefinition::name),
-                        graph.views().stream().map(ViewDefinition::name))
+                        graph.readableViews().stream().map(ViewDefinition::name))
                 .toList());
         var digests = new ConcurrentHashMap<String, Digest>();
         database.inParallel(READERS, (connection, _) -> {

@@ -45,7 +45,7 @@ public final class Recomputer {
             Loader.load(peer, workload.tables(), LOADERS, peer);
             Graph live = read(workload.graph());
             analyze(statement, live);
-            double firstBuild = medianSeconds(statement, live.views());
+            double firstBuild = medianSeconds(statement, live.readableViews());
             var seconds = new ArrayList<Double>();
             for (Workload.Change change : workload.changes()) {
                 Graph next = read(change.graph());
@@ -63,7 +63,7 @@ public final class Recomputer {
                 Statement statement = connection.createStatement()) {
             Graph last = read(workload.lastGraph());
             analyze(statement, last);
-            recompute(statement, last.views());
+            recompute(statement, last.readableViews());
         }
     }
 

@@ -15,14 +15,15 @@ final class Walk {
 
     /** Each edited or new view and all below it, each after those that it reads. */
     static List<ViewDefinition> naive(Graph before, Graph after) {
-        Set<String> unedited = before.views().stream().map(ViewDefinition::sql).collect(Collectors.toSet());
+        Set<String> unedited =
+                before.readableViews().stream().map(ViewDefinition::sql).collect(Collectors.toSet());
         var stale = new HashSet<String>();
-        for (ViewDefinition view : after.views()) {
+        for (ViewDefinition view : after.readableViews()) {
             if (!unedited.contains(view.sql()) || namesRead(view.query()).anyMatch(stale::contains)) {
                 stale.add(view.name());
             }
         }
-        return after.views().stream()
+        return after.readableViews().stream()
                 .filter(view -> stale.contains(view.name()))
                 .toList();
     }
