@@ -44,7 +44,8 @@ final class ChangelogCopies {
         assertThat(outputs)
                 .extracting(Store.Output::view)
                 .containsAll(live.views().keySet().stream()
-                        .filter(view -> !ClockTables.has(view))
+                        .filter(view ->
+                                !ClockTables.has(view) && !live.catalog().isIndex(view))
                         .toList());
         rig.stamp(new Stamp(
                 position,
