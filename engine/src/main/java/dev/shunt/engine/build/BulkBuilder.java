@@ -184,6 +184,11 @@ public final class BulkBuilder {
         return counts.report(running.keySet().stream().map(BackfillId::store).collect(Collectors.toSet()));
     }
 
+    /** How much of a range's rows may wait to be sent together. A backfill has two ranges at most, so all take an eighth of the shuffle's heap. */
+    long bytesHeldForAPeer() {
+        return resources.heapBytes() / 16 / Math.max(1, peers.size() * running.size());
+    }
+
     /** Has the largest piles of chunks sorted, until the rest fit into their share of the heap. */
     void relieve() {
         while (memory.wantsSort()) {

@@ -1,6 +1,7 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** What one pass gives on one shard, for any range of its source's keys. Any threads may read it. */
@@ -75,7 +78,11 @@ sealed interface PassRows {
                 .sum();
         // The changes of a lookup cannot be cut by the keys of the rows that they touch.
         boolean inOnePiece = scanned.source instanceof Source.LookedUp;
-        if (unshared * SCANNED_FOR_ONE_LOOKED_UP > stored || (inOnePiece && resumes)) {
+        // Each fact that is touched costs a probe of every side.
+        int sides = scanned.source instanceof Source.LookedUp lookups
+                ? lookups.sides().size()
+                : 1;
+        if (unshared * Math.max(sides, SCANNED_FOR_ONE_LOOKED_UP) > stored || (inOnePiece && resumes)) {
             return new Rescanned(
                     scanned.rows(snapshot.now(), shared),
                     scanned.rows(snapshot.before(), shared),
@@ -138,14 +145,22 @@ sealed interface PassRows {
 
         @Override
         public BatchCursor read(PositionRange piece, WorkContext work) {
+            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts =
+                    (rows, shape) -> new ExternalSort(rows, shape, runs, bufferBytes, work);
+            if (scanned.source instanceof Source.Stored(StoreId id)) {
+                // Only a join needs its changes in order. Those that come to nothing cancel in the shuffle's buffer.
+                return stores.get(id).touchedRows(piece, scanned.columns, sorts, work);
+            }
             var transitions = new HashMap<StoreId, SourceOperator.Transition>();
             var steps = new ArrayList<Supplier<BatchCursor>>();
-            stores.forEach((id, store) -> steps.add(() -> store.find(
-                    piece,
-                    scanned.columnsOf(id),
-                    (rows, shape) -> new ExternalSort(rows, shape, runs, bufferBytes, work),
-                    work,
-                    found -> transitions.put(id, found))));
+            stores.forEach((id, store) -> {
+                if (scanned.isReferrers(id)) {
+                    transitions.put(id, store.withoutChanges());
+                } else {
+                    steps.add(() ->
+                            store.find(piece, scanned.columnsOf(id), sorts, work, found -> transitions.put(id, found)));
+                }
+            });
             steps.add(() -> scanned.operator.changes(transitions::get, work));
             return BatchCursors.inTurn(steps);
         }

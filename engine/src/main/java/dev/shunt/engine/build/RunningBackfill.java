@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
 final class RunningBackfill {
-    private static final int MESSAGE_BYTES = 1 << 20;
+    private static final int MESSAGE_BYTES = 256 << 10;
 
     final Backfill backfill;
     final List<PartShape> parts;
@@ -110,31 +110,36 @@ final class RunningBackfill {
 
     /** {@code byShard} has null for a shard that gets nothing. */
     void shuffle(ScanRange range, int part, long piece, WeightedBatch[] byShard) {
-        var leaving = new TreeMap<NodeId, List<ShuffleMessage.Rows>>();
+        var leaving = new ArrayList<ShuffleMessage.Rows>();
         var staying = new TreeMap<Integer, Chunk>();
         for (int shard = 0; shard < byShard.length; shard++) {
-            NodeId leader = builder.leaders.get(shard);
-            if (byShard[shard] != null && builder.peers.contains(leader)) {
-                List<ShuffleMessage.Rows> rows = leaving.computeIfAbsent(leader, _ -> new ArrayList<>());
-                rows.add(new ShuffleMessage.Rows(part, shard, byShard[shard].pack()));
-                if (rows.stream().mapToLong(some -> some.packed().length).sum() >= MESSAGE_BYTES) {
-                    send(leader, range, leaving.remove(leader));
-                }
+            if (byShard[shard] != null && builder.peers.contains(builder.leaders.get(shard))) {
+                leaving.add(new ShuffleMessage.Rows(part, shard, byShard[shard].pack()));
             } else if (byShard[shard] != null) {
                 staying.put(shard, Chunk.local(piece, byShard[shard]));
             }
         }
-        leaving.forEach((peer, rows) -> send(peer, range, rows));
-        change(() -> staying.forEach((shard, chunk) -> pile(range, shard, part, chunk)));
+        long messageBytes = Math.min(MESSAGE_BYTES, builder.bytesHeldForAPeer());
+        change(() -> {
+            for (ShuffleMessage.Rows rows : leaving) {
+                NodeId peer = builder.leaders.get(rows.shard());
+                if (range.hold(peer, rows) >= messageBytes) {
+                    send(peer, range);
+                }
+            }
+            staying.forEach((shard, chunk) -> pile(range, shard, part, chunk));
+        });
         builder.relieve();
     }
 
-    private void send(NodeId peer, ScanRange range, List<ShuffleMessage.Rows> rows) {
-        change(() -> {
+    /** Sends the rows that are held for a peer, if there are any. */
+    private void send(NodeId peer, ScanRange range) {
+        List<ShuffleMessage.Rows> rows = range.takeHeld(peer);
+        if (!rows.isEmpty()) {
             range.messagesSent.merge(peer, 1, Integer::sum);
             int bytes = rows.stream().mapToInt(some -> some.packed().length).sum();
             dueCalls.add(message(peer, ShuffleMessage.Kind.ROWS, range, links.send(peer, bytes), rows));
-        });
+        }
     }
 
     private Runnable message(
@@ -259,6 +264,7 @@ final class RunningBackfill {
     private boolean complete(ScanRange range) {
         if (!range.sent && range.runningPieces == 0) {
             range.sent = true;
+            builder.peers.forEach(peer -> send(peer, range));
             builder.peers.forEach(peer -> dueCalls.add(message(
                     peer, ShuffleMessage.Kind.END, range, range.messagesSent.getOrDefault(peer, 0), List.of())));
         }

@@ -37,6 +37,11 @@ final class ScannedSource {
                 : Operators.of(source, id -> stores.get(id).store()).narrowedTo(columns);
     }
 
+    boolean isReferrers(StoreId store) {
+        return stores.get(store).store() instanceof Store.Index index
+                && index.mostListed().isPresent();
+    }
+
     boolean isJoin() {
         return source instanceof Source.Joined || source instanceof Source.LookedUp;
     }

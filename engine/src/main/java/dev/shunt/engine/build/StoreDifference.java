@@ -79,22 +79,42 @@ final class StoreDifference {
             BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts,
             WorkContext work,
             Consumer<SourceOperator.Transition> result) {
+        ExternalSort changes =
+                sorts.apply(touchedRows(range, needed, sorts, work), width -> shapeOfChanges(withKey(needed), width));
+        return BatchCursors.inTurn(List.of(() -> changes, () -> {
+            result.accept(new SourceOperator.Transition(before, changes.built(), after));
+            return () -> null;
+        }));
+    }
+
+    /** The new rows of all keys within a range that may have changed, and their old ones negated. */
+    BatchCursor touchedRows(
+            PositionRange range,
+            BitSet needed,
+            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts,
+            WorkContext work) {
         int keyWidth = store.keyColumns().size();
         var keyShape = new BatchShape(RowOrder.byKey(keyWidth), keyWidth, 0, new Combine.AddWeights());
         var keyColumns = new BitSet();
         keyColumns.set(0, keyWidth);
+        ExternalSort keys = sorts.apply(touchedKeys(range, work), _ -> keyShape);
+        return BatchCursors.inTurn(List.of(
+                () -> keys,
+                () -> keys.built()
+                        .read(List.of(PositionRange.ALL), keyColumns, work)
+                        .flatMap(batch ->
+                                rowsOf(Keys.ofSorted(keyShape.order(), keyWidth, batch), withKey(needed), work))));
+    }
+
+    private BitSet withKey(BitSet needed) {
         var columns = (BitSet) needed.clone();
         store.keyColumns().forEach(columns::set);
+        return columns;
+    }
 
-        ExternalSort keys = sorts.apply(touchedKeys(range, work), _ -> keyShape);
-        BatchCursor bothRows = BatchCursors.inTurn(List.of(() -> keys.built()
-                .read(List.of(PositionRange.ALL), keyColumns, work)
-                .flatMap(batch -> rowsOf(Keys.ofSorted(keyShape.order(), keyWidth, batch), columns, work))));
-        ExternalSort changes = sorts.apply(bothRows, width -> shapeOfChanges(columns, width));
-        return BatchCursors.inTurn(List.of(() -> keys, () -> changes, () -> {
-            result.accept(new SourceOperator.Transition(before, changes.built(), after));
-            return () -> null;
-        }));
+    /** For referrers, of which only the old state is read. */
+    SourceOperator.Transition withoutChanges() {
+        return new SourceOperator.Transition(before, StoreRows.NONE, after);
     }
 
     private BatchCursor touchedKeys(PositionRange range, WorkContext work) {

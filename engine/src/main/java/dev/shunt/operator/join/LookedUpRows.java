@@ -2,6 +2,7 @@ package dev.shunt.operator.join;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.StoreRows;
@@ -41,12 +42,29 @@ final class LookedUpRows implements StoreRows {
         var finder = new StoredFinder(stores::get, copies, true, reading);
         var portions = new Portions(reading);
         SideCursor cursor = SideCursor.of(plan.facts, facts, ranges, reading);
-        BatchCursor rows = cursor.flatMap(batch -> {
+        BatchCursor started = cursor.flatMap(batch -> {
             copies.countFacts(cursor.lastStored().size());
-            return portions.map(
-                    plan.start(batch.rows(), keyWidth), (some, bounded) -> plan.complete(some, finder, bounded));
+            WeightedBatch all = plan.start(batch.rows(), keyWidth);
+            return screens()
+                    ? portions.map(all, (some, bounded) -> {
+                        finder.expectSparseFacts(false);
+                        return plan.screen(some, finder, bounded);
+                    })
+                    : Stages.only(all);
         });
+        // A scan that goes on to the last fact can wait for full batches of the few that pass a filter.
+        BatchCursor rows = (shared == null
+                        ? started
+                        : new Coalescing(started, work.sizes().batchRows()))
+                .flatMap(batch -> portions.map(batch, (some, bounded) -> {
+                    finder.expectSparseFacts(screens());
+                    return plan.complete(some, finder, bounded);
+                }));
         return new Stages().then(() -> rows).thenRun(reading::close);
+    }
+
+    private boolean screens() {
+        return shared != null && plan.screens();
     }
 
     @Override

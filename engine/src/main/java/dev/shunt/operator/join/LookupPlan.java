@@ -27,7 +27,11 @@ import java.util.stream.IntStream;
 final class LookupPlan {
     sealed interface Stage permits LookupSide, Conjuncts {}
 
-    private record Conjuncts(BatchFilter filter) implements Stage {}
+    /** @param reads the lookups without which it cannot be tested */
+    private record Conjuncts(BatchFilter filter, List<LookupSide> reads) implements Stage {}
+
+    /** A filter that lets through no more than one in so many facts is worth testing twice. */
+    private static final int SELECTIVE_SHARE = 4;
 
     final JoinSide facts;
 
@@ -41,6 +45,9 @@ final class LookupPlan {
 
     /** For each of the source's columns the lookup that it comes from, or null. */
     private final LookupSide[] lookupOfColumn;
+
+    /** The last filter that proved to be selective, or null. It changes no result. */
+    private volatile Conjuncts selective;
 
     LookupPlan(Source.LookedUp source, Function<StoreId, Store> stores, IntPredicate wanted) {
         lookupCount = source.lookups().size();
@@ -78,20 +85,25 @@ final class LookupPlan {
             List<Expression> ready = waiting.stream()
                     .filter(conjunct -> awaitedBy(conjunct).isEmpty())
                     .toList();
-            stages.add(new Conjuncts(BatchFilter.of(Expressions.and(ready), new VectorCompiler())));
+            Expression all = Expressions.and(ready);
+            stages.add(new Conjuncts(BatchFilter.of(all, new VectorCompiler()), readBy(all, List.of())));
             waiting.removeAll(ready);
         }
         stages.addAll(
                 lookups.stream().filter(lookup -> !stages.contains(lookup)).toList());
     }
 
-    /** The lookups that an expression reads, or their keys do, and that have no stage yet. */
     private List<LookupSide> awaitedBy(Expression expression) {
+        return readBy(expression, stages);
+    }
+
+    /** The lookups that an expression reads, or their keys do, other than some that are done. */
+    private List<LookupSide> readBy(Expression expression, List<Stage> done) {
         var read = new BitSet();
         read.or(Expressions.columns(expression));
         var awaited = new ArrayList<LookupSide>();
         for (LookupSide lookup : lookups.reversed()) {
-            if (read.length() > lookup.offset && !stages.contains(lookup)) {
+            if (read.length() > lookup.offset && !done.contains(lookup)) {
                 awaited.addFirst(lookup);
                 lookup.source.key().forEach(part -> read.or(Expressions.columns(part)));
             }
@@ -113,22 +125,56 @@ final class LookupPlan {
     WeightedBatch complete(WeightedBatch started, RowFinder finder, WorkContext work) {
         return work.evaluate(() -> {
             var rows = new Completion(started);
-            for (Stage stage : stages) {
-                switch (stage) {
-                    case LookupSide lookup ->
-                        rows.found[lookup.number] = finder.find(lookup, rows.keysOf(lookup), work);
-                    case Conjuncts(BatchFilter filter) -> {
-                        Batch passed = filter.apply(rows.batch);
-                        work.countSteps(rows.batch.size() - passed.size());
-                        if (passed.size() == 0) {
-                            return WeightedBatch.EMPTY;
-                        }
-                        rows.keep(passed.sourceRows(), passed.size());
+            return pass(rows, stages, finder, work) ? rows.result(started.columns().length) : WeightedBatch.EMPTY;
+        });
+    }
+
+    /** Drops most of the rows that {@link #complete} would, if one filter has dropped most so far. The others stay as they were started. */
+    WeightedBatch screen(WeightedBatch started, RowFinder finder, WorkContext work) {
+        Conjuncts first = selective;
+        if (first == null) {
+            return started;
+        }
+        return work.evaluate(() -> {
+            var rows = new Completion(started);
+            var some = new ArrayList<Stage>(first.reads);
+            some.add(first);
+            if (!pass(rows, some, finder, work)) {
+                return WeightedBatch.EMPTY;
+            }
+            if (2 * rows.weights.size() > started.size()) {
+                selective = null;
+            }
+            return rows.asStarted(started);
+        });
+    }
+
+    boolean screens() {
+        return selective != null;
+    }
+
+    /** Returns whether any row is left. */
+    private boolean pass(Completion rows, List<Stage> some, RowFinder finder, WorkContext work) {
+        for (Stage stage : some) {
+            switch (stage) {
+                case LookupSide lookup -> rows.found[lookup.number] = finder.find(lookup, rows.keysOf(lookup), work);
+                case Conjuncts conjuncts -> {
+                    int before = rows.batch.size();
+                    Batch passed = conjuncts.filter.apply(rows.batch);
+                    work.countSteps(before - passed.size());
+                    if (selective == null
+                            && 2 * before > work.sizes().batchRows()
+                            && SELECTIVE_SHARE * passed.size() <= before) {
+                        selective = conjuncts;
                     }
+                    if (passed.size() == 0) {
+                        return false;
+                    }
+                    rows.keep(passed.sourceRows(), passed.size());
                 }
             }
-            return rows.result(started.columns().length);
-        });
+        }
+        return true;
     }
 
     /** Some facts on their way through the stages. A filter narrows only each side's list of rows, and copies no column. */
@@ -167,6 +213,12 @@ final class LookupPlan {
                 weights = weights.select(rows, count);
                 batch = Batch.of(count, this::gather);
             }
+        }
+
+        WeightedBatch asStarted(WeightedBatch started) {
+            var columns = new Vector[started.columns().length];
+            Arrays.setAll(columns, column -> started.columns()[column] == null ? null : batch.column(column));
+            return new WeightedBatch(columns, weights.weights(), weights.size());
         }
 
         WeightedBatch result(int widthWithKey) {

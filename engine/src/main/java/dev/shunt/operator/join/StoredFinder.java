@@ -18,6 +18,7 @@ final class StoredFinder implements RowFinder {
     private final WorkContext work;
     private final Map<LookupSide, MergedPartners> merges = new HashMap<>();
     private long home = -1;
+    private boolean factsAreSparse;
 
     StoredFinder(Function<StoreId, StoreRows> stores, LoadedCopies copies, boolean factsAreInOrder, WorkContext work) {
         this.stores = stores;
@@ -37,10 +38,11 @@ final class StoredFinder implements RowFinder {
         if (keys == null || keys.size() == 0) {
             return FoundRows.NONE;
         }
-        PartnerCursor partners = factsAreInOrder && lookup.isInStep() && MergedPartners.suits(keys, work)
-                ? merges.computeIfAbsent(lookup, _ -> new MergedPartners(lookup.side, stored, work))
-                        .of(keys)
-                : new UntouchedRows(lookup.side, stored, keys, bounded).all();
+        PartnerCursor partners =
+                factsAreInOrder && !factsAreSparse && lookup.isInStep() && MergedPartners.suits(keys, work)
+                        ? merges.computeIfAbsent(lookup, _ -> new MergedPartners(lookup.side, stored, work))
+                                .of(keys)
+                        : new UntouchedRows(lookup.side, stored, keys, bounded).all();
         var found = new FirstRows(lookup.side, bounded);
         try {
             int[] rowOfKey = found.addAll(partners, keys);
@@ -62,6 +64,11 @@ final class StoredFinder implements RowFinder {
             home = position == null ? -1 : KeyCodec.firstNatural(position);
         }
         return home < 0 ? null : asked.distinctAt(home);
+    }
+
+    /** Whether most facts have been left out of the batches, so that a merge would read mostly in vain. */
+    void expectSparseFacts(boolean sparse) {
+        factsAreSparse = sparse;
     }
 
     void learnHome(Keys ofCopy) {

@@ -3,6 +3,7 @@ package dev.shunt.operator.ranking;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
+import java.util.Arrays;
 
 /**
  * The ranks or results of a slice's rows, before and after. Each row gives some <em>updates</em>: an old row, a new one, or both. It has
@@ -56,6 +57,10 @@ abstract class Results {
 
         @Override
         public WeightedBatch next() {
+            int end = Math.min(until, row + pass.work().sizes().batchRows());
+            if (step == 0 && row < end && areAllNew(end)) {
+                return newRows(end);
+            }
             int room = room();
             if (room == 0) {
                 return null;
@@ -79,6 +84,30 @@ abstract class Results {
                 }
             }
             return count == 0 ? null : batch(rows, updates, weights, count);
+        }
+
+        /** Whether each row up to this one was not there, and now is once, as in most reads. */
+        private boolean areAllNew(int end) {
+            long[] before = slice.before();
+            long[] after = slice.after();
+            for (int each = row; each < end; each++) {
+                if (before[each] != 0 || after[each] != 1) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private WeightedBatch newRows(int end) {
+            var rows = new int[end - row];
+            int count = 0;
+            for (; row < end; row++) {
+                rows[count] = row;
+                count += (int) updates(row);
+            }
+            var weights = new long[count];
+            Arrays.fill(weights, 1);
+            return count == 0 ? WeightedBatch.EMPTY : batch(rows, new long[count], weights, count);
         }
 
         private int room() {

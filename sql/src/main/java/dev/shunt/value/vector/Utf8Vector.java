@@ -231,10 +231,14 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** With the 26 ASCII letters from one on in their other case. */
     public Utf8Vector withOtherCase(char firstLetter) {
-        var changed = new byte[bytes.length];
-        for (int at = 0; at < bytes.length; at++) {
-            int letter = bytes[at] - firstLetter;
-            changed[at] = (byte) (bytes[at] ^ (('a' - 'A') & ~((letter | ('z' - 'a' - letter)) >> (Integer.SIZE - 1))));
+        byte[] changed = Arrays.copyOf(bytes, bytes.length + Long.BYTES);
+        long each = 0x0101010101010101L;
+        for (int at = 0; at < bytes.length; at += Long.BYTES) {
+            long word = (long) LONG.get(changed, at);
+            // Each byte's high bit tells whether it has reached the first letter, and whether it has passed the last.
+            long reached = (word & 0x7F * each) + (0x80 - firstLetter) * each;
+            long passed = reached - ('z' - 'a' + 1) * each;
+            LONG.set(changed, at, word ^ (reached & ~passed & ~word & 0x80 * each) >>> 2);
         }
         return new Utf8Vector(changed, spans);
     }
