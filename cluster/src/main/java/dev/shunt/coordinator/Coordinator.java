@@ -102,7 +102,8 @@ final class Coordinator {
         turns = new RowTurns(term.loop()::now);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var rehearsals = new LateRehearsals(term, surroundings.planner());
-        admissions = new Admissions(term, surveyor, surroundings.planner(), rehearsals, surroundings.background());
+        admissions = new Admissions(
+                term, surveyor, surroundings.planner(), rehearsals, generations::expect, surroundings.background());
         migrations =
                 new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), rehearsals, reader));
         var starter = new Starter(term);

@@ -57,6 +57,8 @@ public interface ToWorker {
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     Endpoint<GrantScans, Void> GRANT_SCANS = new Endpoint<>("grant-scans", GrantScans.class, Void.class);
+    Endpoint<ExpectDataflow, Void> EXPECT_DATAFLOW =
+            new Endpoint<>("expect-dataflow", ExpectDataflow.class, Void.class);
     Endpoint<WatchBuilds, BuildStatus> WATCH_BUILDS =
             new Endpoint<>("watch-builds", WatchBuilds.class, BuildStatus.class);
     /** Answers as soon as the next epoch may start. */
@@ -151,7 +153,7 @@ public interface ToWorker {
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
-    /** {@code dataflow} is compressed, and present only when it differs from the last epoch's. */
+    /** {@code dataflow} has the {@link Dataflow.Edits} since the last epoch's, compressed, if there may be any. */
     record RunEpoch(
             Fence fence,
             EpochId epoch,
@@ -210,6 +212,9 @@ public interface ToWorker {
 
     /** Lets each shard scan so many more rows for its backfills. */
     record GrantScans(Fence fence, long generation, ScanGrant scans) {}
+
+    /** Only a hint, so that the node can compile what a {@link RunEpoch} is likely to bring. */
+    record ExpectDataflow(Fence fence, long generation, byte[] dataflow) {}
 
     /** It is answered once more than so many things {@linkplain BuildStatus#waiting wait for an epoch}, or sooner. */
     record WatchBuilds(Fence fence, long generation, int waiting) {}

@@ -1,6 +1,5 @@
 package dev.shunt.worker;
 
-import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -52,6 +51,7 @@ final class GenerationRun {
     private final Map<ShardId, MigrationDisk> migrationDisks = new HashMap<>();
     private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
     private final WriteMeter meter = new WriteMeter();
+    private final ExpectedDataflow expected;
     private volatile Engine engine;
     private volatile boolean messageLost;
     private Dataflow dataflow = Dataflow.EMPTY;
@@ -79,6 +79,7 @@ final class GenerationRun {
         this.replicas = replicas;
         this.loadFiles = loadFiles;
         this.epochs = epochs;
+        expected = new ExpectedDataflow(threads.scans());
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
                 .mapToObj(ShardId::new)
@@ -159,13 +160,23 @@ final class GenerationRun {
         return engine == null ? CompletableFuture.completedFuture(BuildStatus.UNKNOWN) : engine.watchBuilds(waiting);
     }
 
+    CompletableFuture<Void> expect(byte[] edits) {
+        if (engine != null) {
+            expected.compileAhead(edits, dataflow, engine);
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
     CompletableFuture<EpochReport> run(ToWorker.RunEpoch order) {
         checkIdle(order.epoch().equals(sealed.next()));
         var result = new CompletableFuture<EpochReport>();
         running = result;
+        CompletableFuture<Optional<Dataflow>> next = order.dataflow()
+                .map(edits -> expected.decode(edits).thenApply(dataflow::with).thenApply(Optional::of))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
         Futures.forward(
                 gather(order)
-                        .thenApplyAsync(blocks -> unpack(order, blocks), threads.compute())
+                        .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), threads.compute())
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
                         .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
                 result);
@@ -233,8 +244,7 @@ final class GenerationRun {
     }
 
     /** A file that was cut for other leaders also has rows of shards that are not led here. */
-    private Input unpack(ToWorker.RunEpoch order, List<Gathered> blocks) {
-        Optional<Dataflow> next = order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class));
+    private Input unpack(ToWorker.RunEpoch order, Optional<Dataflow> next, List<Gathered> blocks) {
         Map<StoreId, StoreId> twins =
                 order.loadKeptFromTwins().isEmpty() ? Map.of() : twinsOfTables(next.orElse(dataflow));
         var changes = new HashMap<ShardId, ShardWrites>();

@@ -111,6 +111,10 @@ public final class Worker {
                 (_, order) ->
                         loop.submit(() -> run(order.fence(), order.generation()).grantScans(order.scans())));
         transport.serve(
+                ToWorker.EXPECT_DATAFLOW,
+                (_, hint) ->
+                        loop.submit(() -> run(hint.fence(), hint.generation()).expect(hint.dataflow())));
+        transport.serve(
                 ToWorker.WATCH_BUILDS,
                 (_, order) ->
                         loop.submit(() -> run(order.fence(), order.generation()).watchBuilds(order.waiting())));

@@ -121,6 +121,11 @@ public final class Engine {
         return outcome;
     }
 
+    /** Spares a later epoch the compiling of this dataflow. Any thread may call it at any time, and does the work. */
+    public void compileAhead(Dataflow likely) {
+        compiler.compileAhead(likely);
+    }
+
     /** Says that the last epoch ended within a transaction, so that the next has only the time that it left. */
     public synchronized void continueTransaction() {
         continuesTransaction = true;

@@ -1,7 +1,9 @@
 package dev.shunt.dataflow;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -14,6 +16,27 @@ import java.util.stream.Stream;
  */
 public record Dataflow(List<Store> stores) {
     public static final Dataflow EMPTY = new Dataflow(List.of());
+
+    /** {@code all} names every store, in order, and {@code edited} has those that are new or different. */
+    public record Edits(List<StoreId> all, List<Store> edited) {}
+
+    public Edits editsSince(Dataflow earlier) {
+        Map<StoreId, Store> known = earlier.storesById();
+        return new Edits(
+                stores.stream().map(Store::id).toList(),
+                stores.stream()
+                        .filter(store -> !store.equals(known.get(store.id())))
+                        .toList());
+    }
+
+    /** It is this very object if they change nothing. */
+    public Dataflow with(Edits edits) {
+        var byId = new HashMap<>(storesById());
+        edits.edited.forEach(store -> byId.put(store.id(), store));
+        List<Store> next =
+                edits.all.stream().map(byId::get).map(Objects::requireNonNull).toList();
+        return next.equals(stores) ? this : new Dataflow(next);
+    }
 
     /** The shapes of the stores that a source reads. */
     public static Dataflow readBy(Source source, Function<StoreId, Store> stores) {

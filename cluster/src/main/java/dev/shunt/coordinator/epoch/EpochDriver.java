@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,7 @@ final class EpochDriver {
     private final Checkpointer checkpoints;
     private final Stamper stamper;
     private final Handover handover;
+    private final DataflowSender dataflows;
     private final ReplayDebt debt = new ReplayDebt();
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
@@ -109,6 +111,7 @@ final class EpochDriver {
         checkpoints = new Checkpointer(term, roster, workers, debt);
         stamper = new Stamper(term);
         handover = new Handover(term.loop(), checkpoints);
+        dataflows = new DataflowSender(workers);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
@@ -117,6 +120,10 @@ final class EpochDriver {
 
     GenerationWorkers workers() {
         return workers;
+    }
+
+    void expect(Dataflow likely) {
+        dataflows.announce(likely);
     }
 
     CommitPoint servesFrom() {
@@ -217,7 +224,7 @@ final class EpochDriver {
         return urgent
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
-                || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
+                || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
                 || ((term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0 || areLoadsDue())
                         && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
                 || term.ledger().unpublishedRows() >= pace.epochRows();
@@ -271,8 +278,8 @@ final class EpochDriver {
             failures.attaching(work.writes().end());
         }
         loadFeed.taken(work.writes());
-        Optional<Dataflow> dataflow =
-                unsent || !twins.equals(work.twins()) ? Optional.of(work.dataflow()) : Optional.empty();
+        Optional<Supplier<byte[]>> dataflow =
+                unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
         unsent = false;
         twins = work.twins();
         served = heldBy(work.journal());

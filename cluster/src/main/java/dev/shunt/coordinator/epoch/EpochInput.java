@@ -1,8 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.codec.Codec;
 import dev.shunt.coordinator.term.FileCopies;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.LoadFile;
@@ -13,11 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** What an epoch's orders carry: a new dataflow, encoded once, and each node's part of the writes. */
 record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) {
-    static EpochInput of(Optional<Dataflow> dataflow, Stretch writes, List<NodeId> leaders, FileCopies copies) {
+    static EpochInput of(Optional<Supplier<byte[]>> dataflow, Stretch writes, List<NodeId> leaders, FileCopies copies) {
         var shares = new HashMap<NodeId, Share>();
         List<Share> byShard = leaders.stream()
                 .map(node -> shares.computeIfAbsent(node, _ -> new Share()))
@@ -36,7 +35,7 @@ record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) 
         }
         shares.values().forEach(share -> share.endPortion(List.of(), Optional.empty()));
         return new EpochInput(
-                dataflow.map(Codec::encodeCompressed),
+                dataflow.map(Supplier::get),
                 shares.entrySet().stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().portions)));
     }

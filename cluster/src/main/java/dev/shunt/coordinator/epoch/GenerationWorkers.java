@@ -89,6 +89,16 @@ final class GenerationWorkers {
         proceed(term.transport().call(node, endpoint, request.apply(fences.get(node))), endpoint.name(), then);
     }
 
+    /** Its contents are made off the loop, and nothing depends on whether it arrives. */
+    <T, Q> void hint(Endpoint<Q, Void> endpoint, Supplier<T> contents, BiFunction<ToWorker.Fence, T, Q> request) {
+        term.await(
+                term.inBackground(contents),
+                made -> fences.forEach((node, fence) -> {
+                    var _ = term.transport().call(node, endpoint, request.apply(fence, made));
+                }),
+                _ -> {});
+    }
+
     /** An order that was refused, or whose connection broke, says nothing of the disk. Nor does one that the generation's end cut short. */
     private <R> CompletableFuture<R> watchDisk(NodeId node, ToWorker.Fence fence, CompletableFuture<R> call) {
         var judged = new CompletableFuture<R>();

@@ -5,6 +5,7 @@ import dev.shunt.coordinator.placement.LeadKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
@@ -88,6 +89,11 @@ public final class Generations {
     /** The one that reads go to. Until it has published, a generation that follows no failure leaves them to its predecessor. */
     public Optional<Generation> readable() {
         return isServing() ? Optional.of(term.state().generation()) : predecessor;
+    }
+
+    /** Says which dataflow is likely to be the next, so that its first epoch need not wait for it to be compiled. */
+    public void expect(Dataflow likely) {
+        running.ifPresent(driver -> driver.expect(likely));
     }
 
     /** No read may use an earlier point, though it has been published. */

@@ -76,6 +76,11 @@ final class MigrationBuild {
         return !backfillsDone;
     }
 
+    /** The writes that its checks must see are best computed at once, while the first backfills run. */
+    boolean awaitsWritesAfter(CommitPoint computed) {
+        return !filled && (backfillsDone || !computed.covers(judgedFrom));
+    }
+
     boolean isFilled() {
         return filled;
     }

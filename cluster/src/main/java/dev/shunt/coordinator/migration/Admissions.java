@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.dataflow.Dataflow;
+import java.util.function.Consumer;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
@@ -80,6 +82,7 @@ public final class Admissions {
     private final Planner planner;
     private final RequestPlanner requests;
     private final LateRehearsals rehearsals;
+    private final Consumer<Dataflow> announce;
     private final Executor background;
     private long preparedFor;
     private volatile Optional<Preview> lastPreview = Optional.empty();
@@ -125,7 +128,13 @@ public final class Admissions {
     }
 
     public Admissions(
-            LeaderTerm term, Surveyor surveyor, Planner planner, LateRehearsals rehearsals, Executor background) {
+            LeaderTerm term,
+            Surveyor surveyor,
+            Planner planner,
+            LateRehearsals rehearsals,
+            Consumer<Dataflow> announce,
+            Executor background) {
+        this.announce = announce;
         this.rehearsals = rehearsals;
         this.term = term;
         this.surveyor = surveyor;
@@ -262,6 +271,9 @@ public final class Admissions {
                 && mayBeginUnrehearsed(journal, request, planned)
                 && blockers.apply(planned).isEmpty()) {
             rehearsals.startAhead(journal.live(), planned.plan());
+            if (journal.running().isEmpty()) {
+                term.loop().execute(() -> announce.accept(planned.plan().transition()));
+            }
             return estimate(journal, request, look, blockers, planned.awaitingRehearsal());
         }
         // The survey for the estimate goes on during the rehearsal.

@@ -14,6 +14,11 @@ interface BuildTask {
         return owners().getFirst().migration;
     }
 
+    /** Of those that have not begun, the highest goes first. For a scan it is the longest chain of backfills that waits for it. */
+    default int priority() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Whether a step may start now, in which case it does. Whoever makes this true wakes the scheduler. */
     default boolean claimStep() {
         return true;

@@ -7,6 +7,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,18 @@ public final class BulkBuilder {
             }
         }
         var plans = new ArrayList<ScanPlan>();
-        sharers.forEach((shared, backfills) -> plans.add(new ScanPlan(shared.pass, backfills, program)));
+        Map<BackfillId, Integer> chains = starting.isEmpty() ? Map.of() : Backfill.longestChains(program.backfills());
+        sharers.forEach((shared, backfills) -> plans.add(new ScanPlan(
+                shared.pass,
+                backfills,
+                program,
+                backfills.stream()
+                        .mapToInt(each -> chains.get(each.backfill.id()))
+                        .max()
+                        .orElseThrow())));
+        plans.stream()
+                .sorted(Comparator.comparingInt(plan -> -plan.priority))
+                .forEach(plan -> scheduler.add(plan.compiling(program)));
         deliverEarly(next);
         allow(order.scans());
         return (shard, snapshots) -> {
@@ -119,7 +131,12 @@ public final class BulkBuilder {
         ScanPoint start = snapshot.saved().points().get(plan.passNumbers.getFirst());
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
         counts.add(plan, new ScanCount(start.rowsRead(), 0));
-        scheduler.add(new ScanTask(this, new ScanPieces(plan, shard, snapshot, start, this), 0));
+        var _ = plan.compiled
+                .thenRun(() -> scheduler.add(new ScanTask(this, new ScanPieces(plan, shard, snapshot, start, this), 0)))
+                .exceptionally(failure -> {
+                    plan.backfills.forEach(backfill -> backfill.fail(failure.getCause()));
+                    return null;
+                });
     }
 
     private void deliverEarly(long next) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One pass, and the inputs of all the backfills that share it, compiled once for all of a node's shards. */
@@ -35,16 +36,54 @@ final class ScanPlan {
     final List<Target> targets = new ArrayList<>();
     final List<Reader> readers = new ArrayList<>();
     final Set<Integer> fills = new TreeSet<>();
-    final ScannedSource source;
+
     final PieceSize pieceSize;
 
-    ScanPlan(Backfill.Pass pass, List<RunningBackfill> backfills, Program program) {
+    /** As in {@link BuildTask#priority}. */
+    final int priority;
+
+    /** Until it has completed there are no targets, readers or source. */
+    final CompletableFuture<Void> compiled = new CompletableFuture<>();
+
+    ScannedSource source;
+
+    ScanPlan(Backfill.Pass pass, List<RunningBackfill> backfills, Program program, int priority) {
+        this.priority = priority;
         this.pass = pass;
         this.backfills = backfills;
         passNumbers = backfills.stream()
                 .map(running -> running.backfill.passes().indexOf(pass))
                 .toList();
         pieceSize = new PieceSize(program.sizes().bufferRows());
+        backfills.stream()
+                .flatMap(running -> running.backfill.inputs())
+                .filter(input -> Backfill.Pass.of(input).equals(pass))
+                .forEach(input -> input.fill().ifPresent(fills::add));
+    }
+
+    /** No epoch should wait for this. */
+    BuildTask compiling(Program program) {
+        return new BuildTask() {
+            @Override
+            public List<RunningBackfill> owners() {
+                return backfills;
+            }
+
+            @Override
+            public int priority() {
+                return priority;
+            }
+
+            @Override
+            public boolean step() {
+                compile(program);
+                compiled.complete(null);
+                return false;
+            }
+        };
+    }
+
+    private void compile(Program program) {
         var compiler = new VectorCompiler();
         backfills.forEach(running -> addReaders(running, compiler));
         var columns = new BitSet();
@@ -65,7 +104,6 @@ final class ScanPlan {
                 }
                 readers.add(new Reader(
                         running, flow, flow.parts().stream().map(places::get).toList()));
-                input.fill().ifPresent(fills::add);
             }
         }
     }

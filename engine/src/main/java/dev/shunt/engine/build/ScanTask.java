@@ -73,6 +73,11 @@ final class ScanTask implements BuildTask {
     }
 
     @Override
+    public int priority() {
+        return plan.priority;
+    }
+
+    @Override
     public boolean claimStep() {
         return (rows != null || !builder.scansArePaused)
                 && allowance.get() > 0

@@ -2,6 +2,7 @@ package dev.shunt.engine.build;
 
 import dev.shunt.engine.guard.Trail;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -11,20 +12,56 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs the oldest tasks that are ready, no more at once than there are threads. So tasks end before new ones start, and few
- * hold buffers at a time. Migrations take turns, a step each, so that a short one does not wait for a long one.
+ * Runs the tasks that are ready, no more at once than there are threads. Those that have begun go first, so few hold buffers at a
+ * time. Then comes the critical path, which leaves the other backfills for the times when that waits for a peer or an epoch.
+ * Migrations take turns, a step each, so that a short one does not wait for a long one.
  */
 final class TaskScheduler {
     private final BuildResources resources;
     /** By migration. The one that was served last comes last. */
-    private final SequencedMap<Integer, SequencedSet<BuildTask>> tasks = new LinkedHashMap<>();
+    private final SequencedMap<Integer, TaskQueue> tasks = new LinkedHashMap<>();
 
     private final Set<BuildTask> running = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean closed;
+
+    /** One migration's tasks. */
+    private static final class TaskQueue {
+        private final SortedMap<Integer, SequencedSet<BuildTask>> byPriority = new TreeMap<>(Comparator.reverseOrder());
+        private final SequencedSet<BuildTask> first = at(Integer.MAX_VALUE);
+
+        private SequencedSet<BuildTask> at(int priority) {
+            return byPriority.computeIfAbsent(priority, _ -> new LinkedHashSet<>());
+        }
+
+        void add(BuildTask task) {
+            at(task.priority()).addLast(task);
+        }
+
+        void addFirst(BuildTask task) {
+            first.addFirst(task);
+        }
+
+        void begin(BuildTask task) {
+            if (first.add(task)) {
+                at(task.priority()).remove(task);
+            }
+        }
+
+        /** One that has begun. */
+        void remove(BuildTask task) {
+            first.remove(task);
+        }
+
+        boolean isEmpty() {
+            return byPriority.values().stream().allMatch(Set::isEmpty);
+        }
+    }
 
     TaskScheduler(BuildResources resources) {
         this.resources = resources;
@@ -32,7 +69,7 @@ final class TaskScheduler {
 
     void add(BuildTask task) {
         synchronized (this) {
-            queueOf(task).addLast(task);
+            queueOf(task).add(task);
         }
         wake();
     }
@@ -45,8 +82,8 @@ final class TaskScheduler {
         wake();
     }
 
-    private SequencedSet<BuildTask> queueOf(BuildTask task) {
-        return tasks.computeIfAbsent(task.migration(), _ -> new LinkedHashSet<>());
+    private TaskQueue queueOf(BuildTask task) {
+        return tasks.computeIfAbsent(task.migration(), _ -> new TaskQueue());
     }
 
     void wake() {
@@ -63,7 +100,7 @@ final class TaskScheduler {
                 starting.add(next.get());
                 tasks.putLast(next.get().migration(), tasks.get(next.get().migration()));
             }
-            tasks.values().removeIf(Set::isEmpty);
+            tasks.values().removeIf(TaskQueue::isEmpty);
             idle = closed && running.isEmpty();
         }
         dropped.forEach(BuildTask::close);
@@ -75,17 +112,20 @@ final class TaskScheduler {
 
     /** Tasks that it meets on the way and that are no longer wanted go to {@code dropped}. */
     private Optional<BuildTask> next(List<BuildTask> dropped) {
-        for (Set<BuildTask> own : tasks.values()) {
-            for (Iterator<BuildTask> each = own.iterator(); each.hasNext(); ) {
-                BuildTask task = each.next();
-                if (running.contains(task)) {
-                    continue;
-                }
-                if (closed || task.owners().stream().allMatch(RunningBackfill::hasEnded)) {
-                    each.remove();
-                    dropped.add(task);
-                } else if (task.claimStep()) {
-                    return Optional.of(task);
+        for (TaskQueue own : tasks.values()) {
+            for (Set<BuildTask> equals : own.byPriority.values()) {
+                for (Iterator<BuildTask> each = equals.iterator(); each.hasNext(); ) {
+                    BuildTask task = each.next();
+                    if (running.contains(task)) {
+                        continue;
+                    }
+                    if (closed || task.owners().stream().allMatch(RunningBackfill::hasEnded)) {
+                        each.remove();
+                        dropped.add(task);
+                    } else if (task.claimStep()) {
+                        own.begin(task);
+                        return Optional.of(task);
+                    }
                 }
             }
         }

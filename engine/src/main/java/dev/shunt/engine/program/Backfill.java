@@ -4,7 +4,9 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +43,16 @@ public record Backfill(
                     return new Backfill(debt.id(), target, debt.held(), passes, debt.awaited());
                 }))
                 .toList();
+    }
+
+    /** For each, how many follow one another from it on, at the most. */
+    public static Map<BackfillId, Integer> longestChains(List<Backfill> all) {
+        var lengths = new HashMap<BackfillId, Integer>();
+        for (Backfill backfill : all.reversed()) {
+            int length = lengths.merge(backfill.id, 1, Math::max);
+            backfill.awaited.forEach(earlier -> lengths.merge(earlier, length + 1, Math::max));
+        }
+        return lengths;
     }
 
     /** The stores whose live contents a transition would make stand still. A right plan has none. */

@@ -28,8 +28,16 @@ public final class ProgramCompiler {
     private final int shardCount;
     private final Sizes sizes;
 
-    private Map<StoreId, CompiledStore> knownStores = Map.of();
-    private Map<List<Reader>, CompiledSource> knownSources = Map.of();
+    private volatile Compiled last = Compiled.NOTHING;
+    private volatile Compiled ahead = Compiled.NOTHING;
+
+    private record Compiled(
+            Dataflow dataflow,
+            Map<StoreId, CompiledStore> stores,
+            Map<List<Reader>, CompiledSource> sources,
+            Program program) {
+        static final Compiled NOTHING = new Compiled(null, Map.of(), Map.of(), null);
+    }
 
     /** It equals only itself, so whoever finds the same one again knows that the store has not changed. */
     private static final class CompiledStore {
@@ -65,6 +73,18 @@ public final class ProgramCompiler {
     }
 
     public Program compile(Dataflow dataflow) {
+        Compiled expected = ahead;
+        ahead = Compiled.NOTHING;
+        last = dataflow.equals(expected.dataflow) ? expected : compileAfterLast(dataflow);
+        return last.program;
+    }
+
+    /** Keeps the result for the next {@link #compile}, beside which it may run. */
+    public void compileAhead(Dataflow likely) {
+        ahead = compileAfterLast(likely);
+    }
+
+    private Compiled compileAfterLast(Dataflow dataflow) {
         var compilation = new Compilation();
         dataflow.stores().forEach(compilation::addStore);
         List<StoreNode> nodes = List.copyOf(compilation.nodes.values());
@@ -72,10 +92,7 @@ public final class ProgramCompiler {
         backfills.forEach(
                 backfill -> compilation.backfills.put(backfill.target().index(), backfill));
         compilation.passes().forEach(compilation::addSource);
-        knownStores = compilation.stores;
-        knownSources = compilation.sources;
-
-        return new Program(
+        var program = new Program(
                 nodes,
                 compilation.nodes,
                 compilation.levels,
@@ -83,9 +100,11 @@ public final class ProgramCompiler {
                 backfills,
                 shardCount,
                 sizes);
+        return new Compiled(dataflow, compilation.stores, compilation.sources, program);
     }
 
     private final class Compilation {
+        private final Compiled earlier = last;
         private final Map<StoreId, CompiledStore> stores = new HashMap<>();
         private final Map<List<Reader>, CompiledSource> sources = new HashMap<>();
         private final Map<StoreId, StoreNode> nodes = new LinkedHashMap<>();
@@ -99,7 +118,7 @@ public final class ProgramCompiler {
         }
 
         void addStore(Store planned) {
-            CompiledStore known = knownStores.get(planned.id());
+            CompiledStore known = earlier.stores.get(planned.id());
             CompiledStore store =
                     known != null && known.planned.equals(planned) ? known : new CompiledStore(planned, shardCount);
             if (stores.put(planned.id(), store) != null) {
@@ -181,7 +200,7 @@ public final class ProgramCompiler {
                     .distinct()
                     .map(stores::get)
                     .toList();
-            CompiledSource compiled = knownSources.get(its);
+            CompiledSource compiled = earlier.sources.get(its);
             if (compiled == null || !compiled.stores.equals(read)) {
                 compiled = compileSource(read, its);
             }
