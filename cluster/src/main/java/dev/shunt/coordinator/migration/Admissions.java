@@ -1,7 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.dataflow.Dataflow;
-import java.util.function.Consumer;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
@@ -15,6 +13,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
@@ -52,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
