@@ -2,10 +2,8 @@ package dev.shunt.trace.files;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
 
@@ -21,10 +19,9 @@ final class MappedFile {
 
     private static final int CACHE_LINE_BYTES = 64;
 
-    private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
 
-    /** Closing waits for the readers. Otherwise the JVM would stop them with an exception, and interrupt their threads too. */
+    /** Closing waits for the readers, and keeps later ones out. */
     private final StampedLock lock = new StampedLock();
 
     /** Threads may lose each other's writes to these. */
@@ -33,9 +30,7 @@ final class MappedFile {
     private int touched;
 
     MappedFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-        }
+        bytes = Mappings.map(path);
     }
 
     /** As it was when it was mapped. */
@@ -73,7 +68,7 @@ final class MappedFile {
 
         boolean cold = coldCalls > 0;
         for (int block = 0; cold && block < count; block++) {
-            ReadAhead.request(bytes.address() + offsets[block], lengths[block]);
+            Mappings.readAhead(bytes.address() + offsets[block], lengths[block]);
         }
 
         long start = System.nanoTime();
@@ -108,7 +103,7 @@ final class MappedFile {
     /** Gives back the disk space of a deleted file at once. It is called only once. */
     void close() {
         var _ = lock.writeLock();
-        arena.close();
+        Mappings.unmap(bytes);
     }
 
     /** A part of a file could not be brought into memory. */
