@@ -100,7 +100,7 @@ public final class Node {
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
-        ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
+        ExecutorService compute = Urgency.BULK.poolForBursts("shard-", cores);
 
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());

@@ -43,9 +43,6 @@ import org.slf4j.LoggerFactory;
 final class EpochDriver {
     private static final Logger LOG = LoggerFactory.getLogger(EpochDriver.class);
 
-    /** Longer epochs consolidate more, so unless somebody is waiting they start no more often than this. */
-    private static final Duration INTERVAL = Duration.ofMillis(250);
-
     private static final long MAX_EPOCH_BYTES = 32 << 20;
     private static final double PRESSURE_THAT_STOPS_FILLS = 0.7;
 
@@ -225,7 +222,12 @@ final class EpochDriver {
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
-                || ((term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0 || areLoadsDue())
+                || ((term.loop()
+                                                .since(writesTakenAt)
+                                                .compareTo(EpochInterval.of(
+                                                        term.ledger().rowsAfter(point), pace.plainEpoch()))
+                                        >= 0
+                                || areLoadsDue())
                         && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
                 || term.ledger().unpublishedRows() >= pace.epochRows();
     }
