@@ -20,7 +20,6 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     /** The plan in the log and its snapshots, and the few rows that no sample shows. */
     private static final long FIXED_BYTES = 1 << 20;
 
-    /** A migration's first checkpoint also holds what was written to its stores for up to this long before it began. */
     private static final double SECONDS_SINCE_A_CHECKPOINT = 5;
 
     private static final int MIGRATIONS_REMEMBERED = 20;
@@ -53,9 +52,9 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
                 .reduce(LEAST_DISK_DOUBT, Math::max);
     }
 
-    /** All that is saved, if the migration takes so many seconds. */
+    /** The most at any one time with what writers change, if the migration takes so many seconds. */
     double diskBytes(double seconds) {
-        return count.total(work -> diskBytes(work, seconds));
+        return peakBytes(seconds) + count.total(work -> changedBytes(work, seconds) * replicatedShare(work));
     }
 
     double diskBytes(WorkCount.StoreWork work, double seconds) {
@@ -66,7 +65,7 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
         return work.changelogBytes * evenShare();
     }
 
-    /** The most that is expected at any one time. */
+    /** The same without writers. */
     double peakBytes(double seconds) {
         var onTheWay = new HashMap<Integer, Double>();
         count.stores()
@@ -96,11 +95,11 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     }
 
     long diskBound(double seconds, double doubt) {
-        double earlier = count.total(work -> changedBytes(work, SECONDS_SINCE_A_CHECKPOINT));
+
         return FIXED_BYTES
                 + (long) (doubt
                         * (diskBytes(seconds)
-                                + (earlier + retainedBytes + count.total(work -> work.changelogBytes)) * evenShare()));
+                                + (retainedBytes + count.total(work -> work.changelogBytes)) * evenShare()));
     }
 
     private double evenShare() {

@@ -127,7 +127,7 @@ public final class Scope {
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */
     public Depth glance(int shards) {
-        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), 64, 400), shards);
+        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), 64, 1_000), shards);
     }
 
     public Depth closeLook(int shards) {

@@ -32,6 +32,9 @@ public final class ExpressionTimer {
     /** After so many rows the code has been compiled. */
     private static final double ROWS_TO_WARM_UP = 30_000;
 
+    /** A small sample is a rough guide anyway. */
+    private static final double PASSES_TO_WARM_UP = 15;
+
     /** No more than this part of the rows in question is spent on that. */
     private static final double PART_FOR_WARMING_UP = 0.1;
 
@@ -97,7 +100,9 @@ public final class ExpressionTimer {
         var compiler = new VectorCompiler(this::meter);
         List<Compiled> compiled =
                 formulas.stream().map(each -> compile(each, compiler)).toList();
-        double warmUpRows = Math.min(ROWS_TO_WARM_UP, PART_FOR_WARMING_UP * rowsInQuestion);
+        double warmUpRows = Math.min(
+                Math.min(ROWS_TO_WARM_UP, PASSES_TO_WARM_UP * sample.rows().size()),
+                PART_FOR_WARMING_UP * rowsInQuestion);
         int count = Math.ceilDiv(sample.rows().size(), ROWS_OF_A_BATCH);
         var trials = new ArrayList<Trial>();
         long start = clock.getAsLong();
