@@ -16,6 +16,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.query.scan.ScanOrder;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
@@ -147,8 +148,7 @@ final class ClusterSnapshot implements Snapshot {
         Flow read = flow.over(frontier::readFrom);
         Dataflow stores = frontier.storesReadBy(flow, this::store);
         long ticket = ThreadLocalRandom.current().nextLong();
-        boolean sideBySide =
-                work.filter(asked -> asked.order() == ShardWork.Order.ANY).isPresent();
+        boolean sideBySide = work.filter(asked -> mayTakeLong(flow, asked)).isPresent();
         List<RemoteScan.Request> requests = shardsOf(flow.source(), keyPrefix)
                 .filter(isRead)
                 .mapToObj(ShardId::new)
@@ -165,6 +165,14 @@ final class ClusterSnapshot implements Snapshot {
                         new ToWorker.OpenScan(publication.epoch(), shards, read, stores, prefix, work, ticket)))
                 .toList();
         return new RemoteScan(transport, requests, ticket, pins::isRelieved, scanned::add);
+    }
+
+    private boolean mayTakeLong(Flow flow, ShardWork work) {
+        return work.order() == ShardWork.Order.ANY
+                || (work.sortedKeys() > 0
+                        && ScanOrder.of(flow, this::store)
+                                .filter(ScanOrder::filtersByKeyAlone)
+                                .isEmpty());
     }
 
     @Override

@@ -38,7 +38,7 @@ public final class ShardQuery {
         boolean stopsEarly =
                 work.filter(asked -> asked.order() != ShardWork.Order.ANY).isPresent();
         LongConsumer meter = ShardQuery::meter;
-        var reader = new FlowReader(state, shard, stores, flow, meter);
+        var reader = new FlowReader(state, shard, stores, flow, meter).countingIn(scanned);
         RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
                     PositionRange range = keys.range(keyPrefix);

@@ -96,6 +96,19 @@ public final class ScanOrder {
         return new KeyRanges(store).of(overStore(flow.filter()), keyPrefix);
     }
 
+    /** If so, a scan for the first few rows is likely to be short. */
+    public boolean filtersByKeyAlone() {
+        return usesKeyAlone(overStore(flow.filter()));
+    }
+
+    private boolean usesKeyAlone(Expression value) {
+        return switch (value) {
+            case Expression.Column column -> store.keyColumns().contains(column.index());
+            case Expression.Call call -> call.arguments().stream().allMatch(this::usesKeyAlone);
+            case Expression _ -> true;
+        };
+    }
+
     /** What is looked up becomes a column that the store does not have. */
     private Expression overStore(Expression overSource) {
         if (!(flow.source() instanceof Source.LookedUp lookedUp)) {
