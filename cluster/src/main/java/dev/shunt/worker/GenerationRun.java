@@ -50,6 +50,7 @@ final class GenerationRun {
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
     private final Map<ShardId, MigrationDisk> migrationDisks = new HashMap<>();
     private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
+    private final BackfillGate backfillGate;
     private final WriteMeter meter = new WriteMeter();
     private final ExpectedDataflow expected;
     private volatile Engine engine;
@@ -80,6 +81,8 @@ final class GenerationRun {
         this.loadFiles = loadFiles;
         this.epochs = epochs;
         expected = new ExpectedDataflow(threads.scans());
+        backfillGate =
+                new BackfillGate(threads.loop()::schedule, threads.builds().executor());
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
                 .mapToObj(ShardId::new)
@@ -113,7 +116,7 @@ final class GenerationRun {
                             states,
                             (to, message) -> exchanges.get(to).add(message),
                             threads.compute(),
-                            threads.builds().sendingBy((to, message) -> {
+                            threads.builds().runningOn(backfillGate).sendingBy((to, message) -> {
                                 var _ = send(to, ToWorker.SHUFFLE, message);
                             }));
                 },
@@ -174,6 +177,7 @@ final class GenerationRun {
         CompletableFuture<Optional<Dataflow>> next = order.dataflow()
                 .map(edits -> expected.decode(edits).thenApply(dataflow::with).thenApply(Optional::of))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+        backfillGate.watch(result);
         Futures.forward(
                 gather(order)
                         .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), threads.compute())

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.Portion;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,8 +11,14 @@ import java.util.TreeMap;
 
 /** Sizes epochs by how long the last ones took, so that a write appears soon however costly the graph is. */
 public final class Pace {
-    /** Two such epochs may be waiting when a node fails, and add to the failover both as they wait and as they replay. */
-    private static final Duration EPOCH_TARGET = Duration.ofSeconds(1);
+    /** For an epoch's rows. Two such may be waiting when a node fails, and add to the failover both as they wait and as they replay. */
+    private static final double TARGET_SECONDS = 1;
+
+    /** One shorter epoch may have met a pause or cold caches, and says nothing about rows unless the next is long too. */
+    private static final double SECONDS_BEYOND_CHANCE = 3;
+
+    /** No epoch shows what more than so many times its rows would take. */
+    private static final long MOST_GROWTH = 4;
 
     private static final long LEAST_EPOCH_ROWS = 5_000;
     private static final long FIRST_EPOCH_ROWS = 100_000;
@@ -19,13 +26,20 @@ public final class Pace {
     /** Every write that is taken during a failover lengthens the replay that earlier ones are waiting for. */
     private static final long UNPUBLISHED_ROWS_DURING_RECOVERY = 20_000;
 
-    /** After an epoch that took too long, one quick one says little. */
+    /** After an epoch that took far too long, one quick one says little. */
     private static final int EPOCHS_OF_CAUTION = 8;
 
     private final Limits limits;
     private final TrafficMeter meter;
     private final LoadPace loads;
+    private final FixedCost fixedCost = new FixedCost();
     private long epochRows;
+
+    /** Those that have been coming through the log for each epoch. */
+    private long usualRows;
+
+    private boolean lastWasTooLong;
+    private double rowsThatFitBefore;
     private int cautiousEpochs;
     private Duration plainEpoch = Duration.ZERO;
 
@@ -48,7 +62,7 @@ public final class Pace {
     BuildPace begin(List<MigrationBuild> builds, Duration now) {
         var pacings = new TreeMap<Integer, Pacing>();
         builds.forEach(build -> build.firstFill().ifPresent(fill -> pacings.put(fill, build.pacing())));
-        epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
+        epochRows = Math.min(Math.max(FIRST_EPOCH_ROWS, MOST_GROWTH * usualRows), epochRows);
         return new BuildPace(pacings, limits, now);
     }
 
@@ -63,22 +77,23 @@ public final class Pace {
 
     /** At most what so many written rows take to compute. */
     Duration timeFor(long rows) {
-        return EPOCH_TARGET.multipliedBy(rows).dividedBy(epochRows);
+        return Duration.ofNanos((long) (1e9 * TARGET_SECONDS * rows / epochRows));
     }
 
     /** Writers wait beyond this, as more could not be shown within the promised time. */
     public long unpublishedRows(boolean recovering) {
-        return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
+        return Math.min(
+                2 * epochRows,
+                recovering ? Math.max(UNPUBLISHED_ROWS_DURING_RECOVERY, MOST_GROWTH * usualRows) : Long.MAX_VALUE);
     }
 
     /** A large load's rows are kept apart, or their cost would be taken for that of the other writers'. */
     void observe(Duration took, Stretch writes) {
+        long logged = writes.rows()
+                - writes.portions().stream().mapToLong(Portion::filedRows).sum();
+        usualRows = logged == 0 ? usualRows : (usualRows + logged) / 2;
         if (writes.includesLoad()) {
-            long logged = writes.portions().stream()
-                    .mapToLong(portion -> portion.changes().rows())
-                    .sum();
-            Duration ofLogged = timeFor(logged);
-            loads.observe(Collections.max(List.of(took.minus(ofLogged), took.dividedBy(4))), writes);
+            loads.observe(Collections.max(List.of(took.minus(timeFor(logged)), took.dividedBy(4))), writes);
         }
         long others = writes.rows() - writes.largeLoadRows();
         if (writes.largeLoadRows() == 0) {
@@ -88,16 +103,27 @@ public final class Pace {
         }
     }
 
-    private void observe(Duration took, long rowsWritten) {
-        double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
-        if (headroom < 1) {
-            resize(Math.min(epochRows, rowsWritten * headroom));
+    private void observe(Duration took, long rows) {
+        plainEpoch = plainEpoch.plus(took).dividedBy(2);
+        if (rows == 0) {
+            return;
+        }
+        double seconds = Math.max(1, took.toNanos()) / 1e9;
+        fixedCost.observe(rows, seconds, 4 * rows >= 3 * epochRows);
+        double rowsThatFit = rows * TARGET_SECONDS / fixedCost.secondsOfRowsIn(seconds);
+        boolean tooLong = rowsThatFit < rows;
+        if (seconds > SECONDS_BEYOND_CHANCE) {
+            resize(Math.min(epochRows, rows * TARGET_SECONDS / seconds));
             cautiousEpochs = EPOCHS_OF_CAUTION;
-        } else if (2 * rowsWritten >= epochRows) {
-            resize(epochRows * Math.min(headroom, cautiousEpochs > 0 ? 1.1 : 2));
+        } else if (tooLong && lastWasTooLong) {
+            resize(Math.min(epochRows, Math.max(rowsThatFit, rowsThatFitBefore)));
+        } else if (MOST_GROWTH * rows > epochRows) {
+            double most = Math.min(MOST_GROWTH * rows, epochRows * (cautiousEpochs > 0 ? 1.1 : 2));
+            resize(Math.max(epochRows, Math.min(rowsThatFit, most)));
             cautiousEpochs = Math.max(0, cautiousEpochs - 1);
         }
-        plainEpoch = plainEpoch.plus(took).dividedBy(2);
+        lastWasTooLong = tooLong;
+        rowsThatFitBefore = rowsThatFit;
     }
 
     private void resize(double rows) {

@@ -81,12 +81,17 @@ public final class Client {
 
     /** Writes rows in a few pieces. A counter is written only if it has not changed since {@code basis}. */
     public CompletableFuture<Outcome> write(Reading basis, List<Put> puts) {
+        return write(basis, puts, 0.15);
+    }
+
+    /** With so great a chance that a row begins another piece. */
+    public CompletableFuture<Outcome> write(Reading basis, List<Put> puts, double cutting) {
         Map<String, Catalog.Writable> tables = basis.catalog.tables();
         var blocks = new ArrayList<>(List.of(new ChangeBlock.Builder()));
         var keysRead = new KeysRead.Builder();
         for (Put put : puts) {
             RowChange change = encode(tables.get(put.table()), put);
-            if (blocks.getLast().size() > 0 && world.chance(0.15)) {
+            if (blocks.getLast().size() > 0 && world.chance(cutting)) {
                 blocks.add(new ChangeBlock.Builder());
             }
             blocks.getLast().add(change);

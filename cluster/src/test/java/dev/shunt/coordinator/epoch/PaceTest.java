@@ -1,0 +1,90 @@
+package dev.shunt.coordinator.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.ledger.Stretch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Epochs run back to back under 100,000 writes a second. Each takes a fixed time and some for each row, give or take a fifth. */
+class PaceTest {
+    private static final double RATE = 100_000;
+    private static final double CHEAP = 2e-6;
+
+    private final Pace pace = new Pace(new Limits(1L << 30, 5_000_000, 1), Duration.ZERO);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long waiting = 10_000;
+    private long heldBack;
+    private double lastSeconds;
+
+    @Test
+    void oneLongEpochHoldsNobodyBack() {
+        run(20, 0.1, CHEAP);
+
+        run(1, 1.4, CHEAP);
+        run(20, 0.1, CHEAP);
+
+        assertThat(heldBack).isZero();
+    }
+
+    @Test
+    void theRateIsHeldThoughABackfillDoublesTheBarriers() {
+        run(20, 0.5, CHEAP);
+
+        pace.begin(List.of(), Duration.ZERO);
+        run(200, 1, CHEAP);
+
+        assertThat(heldBack / (200 * RATE)).isLessThan(0.01);
+    }
+
+    @Test
+    void barriersThatStaySlowDoNotStarveWriters() {
+        run(20, 0.5, CHEAP);
+        run(20, 1.5, CHEAP);
+        heldBack = 0;
+
+        run(200, 1.5, CHEAP);
+
+        assertThat(heldBack / (200 * 1.5 * RATE)).isLessThan(0.2);
+    }
+
+    @Test
+    void writersGoOnThroughANewGenerationThatStartsWithinASecond() {
+        run(20, 0.5, CHEAP);
+
+        assertThat(pace.unpublishedRows(true)).isGreaterThan(waiting + (long) RATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {15e-6, 50e-6, 150e-6})
+    void rowsThatBecomeCostlyDoNotPassForBarriers(double row) {
+        run(20, 0.8, CHEAP);
+
+        run(4, 0.05, row);
+        assertThat(lastSeconds).isLessThan(2.5);
+        run(40, 0.05, row);
+
+        assertThat(lastSeconds).isBetween(0.7, 1.5);
+    }
+
+    private void run(int epochs, double fixed, double row) {
+        for (int epoch = 0; epoch < epochs; epoch++) {
+            long rows = Math.min(waiting, pace.epochRows());
+            lastSeconds = (fixed + row * rows) * random.nextDouble(0.8, 1.2);
+            long offered = (long) (RATE * lastSeconds);
+            long taken = Math.clamp(pace.unpublishedRows(false) - waiting, 0, offered);
+            heldBack += offered - taken;
+            waiting += taken - rows;
+            pace.observe(
+                    Duration.ofNanos((long) (lastSeconds * 1e9)),
+                    new Stretch(List.of(), rows, 0, CommitPoint.START, true, Optional.empty()));
+        }
+    }
+}
