@@ -275,7 +275,7 @@ final class Coordinator {
             replanning.review(generations.isServing());
         }
         fallback.review();
-        retention.review();
+        retention.review(writes.heldFor());
         admissions.review();
         layouts.review();
         monitor.review();

@@ -81,6 +81,7 @@ public final class WriteIntake {
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private Optional<Pause> pause = Optional.empty();
     private Duration reviewedAt = Duration.ZERO;
+    private Duration heldFor = Duration.ZERO;
     private int entriesInFlight;
     private long bytesInFlight;
     private long filedRowsInFlight;
@@ -168,8 +169,25 @@ public final class WriteIntake {
         if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
+        if (!queue.isEmpty()
+                && generations.isServing()
+                && term.ledger().unpublishedFiledRows() == 0
+                && areShardsBehind()) {
+            heldFor = heldFor.plus(term.loop().since(reviewedAt));
+        }
         turnAwayOverdue();
         abandonStalled();
+    }
+
+    /** How long writers have waited in all because the shards could not keep up with them. Failovers and loads do not count. */
+    public Duration heldFor() {
+        return heldFor;
+    }
+
+    private boolean areShardsBehind() {
+        return term.ledger().unpublishedRows() - largeLoadRows()
+                        >= pace.unpublishedRows(generations.readable().isEmpty())
+                || generations.holdsWriters();
     }
 
     private void turnAwayOverdue() {
@@ -244,10 +262,7 @@ public final class WriteIntake {
 
     /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
-        boolean open = term.ledger().unpublishedRows() - largeLoadRows()
-                        < pace.unpublishedRows(generations.readable().isEmpty())
-                && !generations.holdsWriters()
-                && !roster.isDiskFull(0);
+        boolean open = !areShardsBehind() && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
