@@ -38,6 +38,8 @@ class DebeziumIT {
             CREATE TABLE debit (id INT PRIMARY KEY, n INT);
             CREATE TABLE credit (id INT PRIMARY KEY, n INT);
             CREATE TABLE entries (n INT);
+            CREATE TABLE growing (id INT PRIMARY KEY, n INT /* more */);
+            CREATE TABLE keyless (n INT /* more */);
             """;
 
     @TempDir
@@ -249,6 +251,29 @@ class DebeziumIT {
 
         rig.await("source", State.STOPPED, "was inserted during the snapshot, which has one just like it");
         rig.awaitRows("TABLE entries", "1");
+    }
+
+    @Test
+    void aNewColumnIsFilledBeforeItGoesLiveAndOnlyWhereItHasAValue() {
+        origin.execute("""
+                CREATE TABLE growing (id INT PRIMARY KEY, n INT, body TEXT); CREATE TABLE keyless (n INT, body TEXT);
+                INSERT INTO growing VALUES (1, 0, %s), (2, 0, 'old'), (3, 0, NULL), (4, 0, 'gone');
+                INSERT INTO keyless VALUES (1, 'one'), (1, NULL)""".formatted(LARGE));
+        follow(Map.of(), "growing", "keyless");
+        rig.await("source", State.STREAMING, "");
+        origin.execute(
+                "UPDATE growing SET n = 1; UPDATE growing SET body = 'new' WHERE id = 2; DELETE FROM growing WHERE id = 4");
+        rig.awaitRows("SELECT sum(n) FROM growing", "3");
+        long before = rig.status("source").changes();
+
+        rig.cluster.apply(GRAPH.replace("/* more */", ", body TEXT"), "--hold");
+        rig.awaitRows("SELECT (SELECT count(body) FROM held.growing), count(body) FROM held.keyless", "2 1");
+        eventually(() -> assertThat(rig.cluster.shunt("promote").exit()).isZero());
+
+        for (String rows : List.of("TABLE growing ORDER BY 1", "TABLE keyless ORDER BY 2")) {
+            assertThat(rig.query(rows)).isEqualTo(origin.query(rows));
+        }
+        assertThat(rig.status("source").changes()).isEqualTo(before + 3);
     }
 
     /** A snapshot reads the tables in this order, and can be held up at the table gate. */

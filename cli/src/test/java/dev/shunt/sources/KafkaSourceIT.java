@@ -90,7 +90,7 @@ class KafkaSourceIT {
     @Test
     void afterAnUpgradeOnlyANewRecordOverwritesARowThatAClientMayHaveWritten() throws Exception {
         var database = new FakeDatabase("CREATE TABLE inherited (id INT PRIMARY KEY, n INT);");
-        var sources = new Sources(database, database::sourceOffsets, database::recentCatalog);
+        var sources = new Sources(database, database::sourceOffsets, database::recentCatalog, List::of);
         Supplier<SourceStatus> status = () -> sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO)
                 .getFirst();
         var declaration = new SourceApi.DeclareSources(

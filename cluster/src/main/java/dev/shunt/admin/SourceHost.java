@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What the coordinator knows of sources: they run on its node for as long as it leads, and it passes on commands. */
 public interface SourceHost {
@@ -22,6 +23,12 @@ public interface SourceHost {
 
     /** For each table that only a source may write, that source. Does not block. */
     Map<String, String> followedTables(Catalog live);
+
+    /** The source that could now fill the columns which this definition adds to a live table, if it follows any. Does not block. */
+    Optional<String> fillerOf(Catalog.Writable widened);
+
+    /** For such a table of a running migration. Does not block. */
+    ColumnFill fillOf(Catalog.Writable widened);
 
     /** Blocks while it asks the origins. */
     SourceApi.SourceChanges check(SourceApi.CheckSources request);

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,19 +135,25 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        return open(flow, keyPrefix, Optional.empty());
+        return open(flow, keyPrefix, Optional.empty(), this::store);
+    }
+
+    @Override
+    public RowCursor scanAs(Store.Table wider, Flow flow, List<Object> keyPrefix) {
+        return open(flow, keyPrefix, Optional.empty(), _ -> wider);
     }
 
     @Override
     public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
-        return Optional.of(open(flow, keyPrefix, Optional.of(work)));
+        return Optional.of(open(flow, keyPrefix, Optional.of(work), this::store));
     }
 
     /** A node goes through the shards of one request in turn, so long work with few results gets a request for each. */
-    private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work) {
+    private RowCursor open(
+            Flow flow, List<Object> keyPrefix, Optional<ShardWork> work, Function<StoreId, Store> shapes) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
         Flow read = flow.over(frontier::readFrom);
-        Dataflow stores = frontier.storesReadBy(flow, this::store);
+        Dataflow stores = frontier.storesReadBy(flow, shapes);
         long ticket = ThreadLocalRandom.current().nextLong();
         boolean sideBySide = work.filter(asked -> mayTakeLong(flow, asked)).isPresent();
         List<RemoteScan.Request> requests = shardsOf(flow.source(), keyPrefix)

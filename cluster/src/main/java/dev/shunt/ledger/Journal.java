@@ -7,7 +7,9 @@ import dev.shunt.change.Phase;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.AddedState;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.MigrationHistory.Ended;
 import dev.shunt.merge.PastMigration;
@@ -49,6 +51,7 @@ import java.util.stream.Stream;
  * whichever version is live: see {@link Rebase}. Only one at a time is SWAPPING, so reads are at most a version behind.
  *
  * @param graphId tells this cluster's graph from any other's. It is absent until the first migration
+ * @param spentSlots the tables whose rows may have more slots than the live version knows: see {@link FilledColumns}
  */
 public record Journal(
         GraphVersion live,
@@ -59,7 +62,8 @@ public record Journal(
         MigrationHistory history,
         long lastMigration,
         int firstFreeNumber,
-        Optional<String> graphId) {
+        Optional<String> graphId,
+        List<Store.Table> spentSlots) {
     static final Journal EMPTY = new Journal(
             GraphVersion.EMPTY,
             Optional.empty(),
@@ -69,7 +73,8 @@ public record Journal(
             MigrationHistory.EMPTY,
             0,
             1,
-            Optional.empty());
+            Optional.empty(),
+            List.of());
 
     /** Grows whenever a migration is entered, swaps or ends: whenever the same request might get another answer. */
     public long revision() {
@@ -103,6 +108,13 @@ public record Journal(
         return inTransition().stream()
                 .filter(current ->
                         current.migration().hold() && current.progress().finished())
+                .toList();
+    }
+
+    /** The definitions under which sources write, to fill the columns that running migrations add. */
+    public List<Catalog.Writable> widenedTables() {
+        return running.stream()
+                .flatMap(current -> FilledColumns.of(current.plan(), live.catalog()).stream())
                 .toList();
     }
 
@@ -272,6 +284,7 @@ public record Journal(
                         Stream.concat(running.stream(), Stream.of(started)).toList(),
                         queue.without(migration.id()),
                         history)
+                .spending(migration.plan())
                 .numbered(
                         migration.id(), migration.submission(), migration.plan().nextFreeNumber()));
     }
@@ -294,6 +307,7 @@ public record Journal(
                                 current.refusedSteps(),
                                 Optional.empty(),
                                 Optional.empty()))
+                        .spending(migration.plan())
                         .numbered(
                                 migration.id(),
                                 migration.submission(),
@@ -462,11 +476,21 @@ public record Journal(
 
     private Journal with(List<RunningMigration> nowRunning, MigrationQueue nowQueued, MigrationHistory nowEnded) {
         return new Journal(
-                live, prior, reverted, nowRunning, nowQueued, nowEnded, lastMigration, firstFreeNumber, graphId);
+                live,
+                prior,
+                reverted,
+                nowRunning,
+                nowQueued,
+                nowEnded,
+                lastMigration,
+                firstFreeNumber,
+                graphId,
+                spentSlots);
     }
 
     private Journal withLive(GraphVersion next, Optional<GraphVersion> before, boolean isRevert, int freeNumber) {
-        return new Journal(next, before, isRevert, running, queue, history, lastMigration, freeNumber, graphId);
+        return new Journal(
+                next, before, isRevert, running, queue, history, lastMigration, freeNumber, graphId, spentSlots);
     }
 
     /** The first migration's token is random, so it serves as the graph's id. */
@@ -480,6 +504,13 @@ public record Journal(
                 history,
                 Math.max(lastMigration, migration),
                 freeNumber,
-                graphId.or(() -> Optional.of(submission.token())));
+                graphId.or(() -> Optional.of(submission.token())),
+                spentSlots);
+    }
+
+    private Journal spending(Plan plan) {
+        List<Store.Table> spent = FilledColumns.spentAfter(spentSlots, plan, live.catalog());
+        return new Journal(
+                live, prior, reverted, running, queue, history, lastMigration, firstFreeNumber, graphId, spent);
     }
 }

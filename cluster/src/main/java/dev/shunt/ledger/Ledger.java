@@ -599,7 +599,8 @@ public final class Ledger implements LogApplier {
         if (next.isEmpty()) {
             return Verdict.VOID;
         }
-        if (next.get().journal().live().number() != state.journal().live().number()) {
+        if (next.get().journal().live().number() != state.journal().live().number()
+                || !next.get().journal().widenedTables().equals(state.journal().widenedTables())) {
             liveTables = fingerprints(next.get());
         }
         GraphVersion before = state.journal().live();
@@ -618,7 +619,9 @@ public final class Ledger implements LogApplier {
     }
 
     private static Set<Long> fingerprints(ClusterState state) {
-        return state.journal().live().catalog().tables().values().stream()
+        return Stream.concat(
+                        state.journal().live().catalog().tables().values().stream(),
+                        state.journal().widenedTables().stream())
                 .map(WritePart::fingerprint)
                 .collect(Collectors.toSet());
     }

@@ -95,11 +95,14 @@ public record SetAsides(List<SetAside> all) {
         List<StoreId> rebuilt = nextToBuild(journal).stream()
                 .flatMap(group -> group.stores().stream())
                 .toList();
-        return new SetAsidePlanning(
-                        planner,
-                        journal.live(),
-                        all.stream().map(SetAside::stores).toList())
-                .plan(desired, options, journal.firstFreeNumber(), rebuilt);
+        return FilledColumns.planAround(
+                journal.spentSlots(),
+                journal.live(),
+                live -> new SetAsidePlanning(
+                                planner,
+                                live,
+                                all.stream().map(SetAside::stores).toList())
+                        .plan(desired, options, journal.firstFreeNumber(), rebuilt));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.shunt.simulation;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
@@ -10,6 +11,7 @@ import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Sources run on real threads against real servers, so a simulated cluster has none. */
 final class NoSources implements SourceHost {
@@ -27,6 +29,16 @@ final class NoSources implements SourceHost {
     @Override
     public List<StatusApi.FailingViews> failingByTime(Catalog live) {
         return List.of();
+    }
+
+    @Override
+    public Optional<String> fillerOf(Catalog.Writable widened) {
+        return Optional.empty();
+    }
+
+    @Override
+    public ColumnFill fillOf(Catalog.Writable widened) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -88,6 +88,11 @@ public interface Snapshot extends AutoCloseable {
         return 0;
     }
 
+    /** For a flow of one table that also reads slots which this version does not know yet. Only a {@link Database}'s own snapshots can. */
+    default RowCursor scanAs(Store.Table wider, Flow flow, List<Object> keyPrefix) {
+        throw new UnsupportedOperationException();
+    }
+
     @Override
     void close();
 }

@@ -50,6 +50,11 @@ public record Plan(
                                 table.readsFrom())
                         : table)
                 .toList();
+        return withTables(others);
+    }
+
+    /** The same, but described otherwise. */
+    public Plan withTables(List<TableChange> others) {
         return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
     }
 

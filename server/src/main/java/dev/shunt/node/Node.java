@@ -153,7 +153,8 @@ public final class Node {
         var sources = new Sources(
                 gateway,
                 coordinator.ledger()::sourceOffsets,
-                () -> coordinator.ledger().state().catalogOfTheClock());
+                () -> coordinator.ledger().state().catalogOfTheClock(),
+                () -> coordinator.ledger().state().journal().widenedTables());
         var _ = sources.standBy();
         coordinator.readThrough(gateway::snapshotOf);
         coordinator.attach(

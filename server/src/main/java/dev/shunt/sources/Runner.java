@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
@@ -20,10 +21,14 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +49,10 @@ final class Runner {
     private final String name;
     private final Database database;
     private final Register register;
+    private final Supplier<List<Catalog.Writable>> widenedTables;
+    /** Those under which a run has stopped. It goes on without them. */
+    private final Map<Catalog.Writable, ColumnFill> givenUp = new ConcurrentHashMap<>();
+
     private final Thread thread;
     private volatile ReaderActivity activity = STARTING;
     /** The revision that {@link #activity} is true of. */
@@ -57,17 +66,19 @@ final class Runner {
 
     private volatile boolean stopped;
 
-    private Runner(String name, Database database, Register register) {
+    private Runner(String name, Database database, Register register, Supplier<List<Catalog.Writable>> widenedTables) {
         this.name = name;
         this.database = database;
         this.register = register;
+        this.widenedTables = widenedTables;
         progress = new Progress(
                 register.read(name).record().map(SourceRecord::currentAtMillis).orElse(0L));
         thread = Thread.ofPlatform().name("source-" + name).daemon().unstarted(this::run);
     }
 
-    static Runner start(String name, Database database, Register register) {
-        var runner = new Runner(name, database, register);
+    static Runner start(
+            String name, Database database, Register register, Supplier<List<Catalog.Writable>> widenedTables) {
+        var runner = new Runner(name, database, register, widenedTables);
         runner.thread.start();
         return runner;
     }
@@ -88,8 +99,10 @@ final class Runner {
     Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         return register.read(name).record().map(record -> {
             ReaderActivity last = activity;
-            boolean outdated =
-                    record.revision() != revision || !catalog.tables().values().containsAll(last.tables());
+            boolean outdated = record.revision() != revision
+                    || !last.tables().stream()
+                            .allMatch(table -> catalog.tables().containsValue(table)
+                                    || widenedTables.get().contains(table));
             ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
             long millis = System.currentTimeMillis();
             OptionalLong idleSince = connector
@@ -110,6 +123,52 @@ final class Runner {
                     record.spec().tables().keySet().stream().sorted().toList(),
                     record.removed() ? List.of() : feeds(record.spec(), catalog, dataflow));
         });
+    }
+
+    boolean couldFill(Catalog.Writable widened) {
+        return !isStopped()
+                && activity.state() != State.COPYING
+                && register.read(name)
+                        .record()
+                        .filter(record -> record.lacksColumnsOf(widened))
+                        .isPresent();
+    }
+
+    ColumnFill fillOf(Catalog.Writable widened) {
+        ReaderActivity now = activity;
+        boolean isFilled = now.state() == State.STREAMING
+                && now.tables().contains(widened)
+                && register.read(name)
+                        .record()
+                        .filter(record -> record.revision() == revision && !record.lacksColumnsOf(widened))
+                        .isPresent();
+        String progress =
+                "Source %s is %s: %s".formatted(name, now.state().name().toLowerCase(Locale.ROOT), now.detail());
+        return givenUp.getOrDefault(widened, isFilled ? new ColumnFill.Over() : new ColumnFill.Running(progress));
+    }
+
+    private List<Catalog.Writable> toFill(SourceSpec spec) {
+        List<Catalog.Writable> all = widenedTables.get();
+        givenUp.keySet().retainAll(all);
+        return all.stream()
+                .filter(table -> spec.tables().containsKey(table.definition().name()) && !givenUp.containsKey(table))
+                .toList();
+    }
+
+    /**
+     * A migration must not stop the source. PostgreSQL's is rolled back once the server is known to have its columns. Any other goes
+     * ahead, as the cause may be mended only after the swap: by the declaration that comes with it, or by a reset.
+     */
+    private Halt withoutFills(Halt halt, SourceSpec spec, List<Catalog.Writable> tables) {
+        if (halt.state() != State.STOPPED || tables.isEmpty()) {
+            return halt;
+        }
+        String why = "source %s cannot fill its new columns: %s".formatted(name, halt.getMessage());
+        LOG.warn(why);
+        boolean hasBegun =
+                spec.kind() == SourceSpec.Kind.POSTGRES && activity.tables().containsAll(tables);
+        tables.forEach(table -> givenUp.put(table, hasBegun ? new ColumnFill.Failed(why) : new ColumnFill.Over()));
+        return Halt.restarting(why);
     }
 
     private static String detail(ReaderActivity activity, SourceSpec spec, boolean isConnectorIdle) {
@@ -161,13 +220,14 @@ final class Runner {
             return;
         }
         Catalog catalog = database.recentCatalog();
+        List<Catalog.Writable> filled = toFill(record.spec());
         try (var watch = ConnectorWatch.start(register, name, record, catalog);
-                var sink = new Sink(database, register, entry, this::show)) {
+                var sink = new Sink(database, register, entry, () -> toFill(record.spec()), this::show)) {
             connector = Optional.of(watch);
             sink.claim();
             read(record, sink);
         } catch (Halt halt) {
-            pauseAfter(halt, catalog);
+            pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
         } catch (SqlException clusterTrouble) {
             String why = clusterTrouble.getMessage();
             pauseAfter(
@@ -187,6 +247,7 @@ final class Runner {
 
     private void pauseAfter(Halt halt, Catalog catalog) {
         show(ReaderActivity.of(halt.state(), halt.getMessage()));
+        List<Catalog.Writable> widened = widenedTables.get();
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
@@ -196,6 +257,7 @@ final class Runner {
                                 .record()
                                 .filter(record -> record.revision() == revision)
                                 .isEmpty()
+                        || !widenedTables.get().equals(widened)
                         || !database.recentCatalog().tables().equals(catalog.tables()));
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.sources;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceApi.DeclareSources;
@@ -43,10 +44,16 @@ public final class Sources implements SourceHost {
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
     private final Supplier<Catalog> withClock;
+    private final Supplier<List<Catalog.Writable>> widenedTables;
     private volatile Optional<Ticker> ticker = Optional.empty();
 
-    /** {@code sourceOffsets} and {@code withClock} are those of this node's ledger. */
-    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets, Supplier<Catalog> withClock) {
+    /** All but the first are those of this node's ledger. */
+    public Sources(
+            Database database,
+            Supplier<List<SourceOffset>> sourceOffsets,
+            Supplier<Catalog> withClock,
+            Supplier<List<Catalog.Writable>> widenedTables) {
+        this.widenedTables = widenedTables;
         this.withClock = withClock;
         this.database = database;
         register = new Register(database, sourceOffsets);
@@ -67,7 +74,7 @@ public final class Sources implements SourceHost {
         tickInto(Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS)));
         runners.values().removeIf(Runner::hasEnded);
         for (String name : register.names()) {
-            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register));
+            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables));
         }
     }
 
@@ -103,6 +110,33 @@ public final class Sources implements SourceHost {
     @Override
     public Map<String, String> followedTables(Catalog live) {
         return feeders.sourceByTable(live);
+    }
+
+    @Override
+    public Optional<String> fillerOf(Catalog.Writable widened) {
+        return sourceOf(widened)
+                .filter(name -> Optional.ofNullable(runners.get(name))
+                        .filter(runner -> runner.couldFill(widened))
+                        .isPresent());
+    }
+
+    @Override
+    public ColumnFill fillOf(Catalog.Writable widened) {
+        return sourceOf(widened)
+                .map(name -> Optional.ofNullable(runners.get(name))
+                        .map(runner -> runner.fillOf(widened))
+                        .orElse(new ColumnFill.Running("")))
+                .orElseGet(() -> new ColumnFill.Failed("no source follows %s any more"
+                        .formatted(widened.definition().name())));
+    }
+
+    private Optional<String> sourceOf(Catalog.Writable table) {
+        return register.declared().entrySet().stream()
+                .filter(source -> source.getValue()
+                        .tables()
+                        .containsKey(table.definition().name()))
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 
     @Override

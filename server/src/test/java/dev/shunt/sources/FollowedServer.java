@@ -39,7 +39,7 @@ final class FollowedServer implements AutoCloseable {
 
     FollowedServer(Postgres server, String here, String there) throws SQLException {
         database = new FakeDatabase(here);
-        sources = new Sources(database, database::sourceOffsets, database::recentCatalog);
+        sources = new Sources(database, database::sourceOffsets, database::recentCatalog, List::of);
         jdbcUrl = server.freshUrl();
         connection = connect();
         execute(there);

@@ -105,11 +105,12 @@ class OriginColumnsTest {
             server.follow("t");
             List<String> slots = server.query("SELECT slot_name" + FollowedServer.OWN_SLOTS);
             server.pause();
+            EarlierRelease.delete(server.database, "t", "2");
             EarlierRelease.upgrade(server.database);
             server.follow("t");
             server.awaitSame("t");
-            // Two rows were copied, deleted and copied again.
-            assertThat(server.status().changes()).isEqualTo(6);
+            // Two rows were copied, and the one that was lost is written again.
+            assertThat(server.status().changes()).isEqualTo(3);
             assertThat(server.query("SELECT slot_name" + FollowedServer.OWN_SLOTS))
                     .isEqualTo(slots);
         }

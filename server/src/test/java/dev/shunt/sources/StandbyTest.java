@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class StandbyTest {
     @Test
     void aNodeThatDoesNotCoordinateHasRunKafkasClientBeforeItMust() throws IOException {
         var database = new FakeDatabase("CREATE TABLE t (id INT PRIMARY KEY)");
-        var sources = new Sources(database, database::sourceOffsets, database::recentCatalog);
+        var sources = new Sources(database, database::sourceOffsets, database::recentCatalog, List::of);
         Thread standby = sources.standBy();
         try (var broker = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
             var kafka = new SourceSpec.Kafka(

@@ -29,7 +29,7 @@ class UndeclaredConnectorTest {
             {"revision": 0, "spec": %s, "position": "{\\"tables\\":{}}", "changes": 7}""".formatted(SPEC);
 
     private final FakeDatabase database = new FakeDatabase("CREATE TABLE t (id INT PRIMARY KEY);");
-    private final Sources sources = new Sources(database, database::sourceOffsets, database::recentCatalog);
+    private final Sources sources = new Sources(database, database::sourceOffsets, database::recentCatalog, List::of);
     private final Map<String, SourceSpec> declared = Map.of("old", Json.read(SPEC, SourceSpec.class));
 
     @AfterEach

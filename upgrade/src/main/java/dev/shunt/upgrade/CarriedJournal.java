@@ -79,7 +79,8 @@ final class CarriedJournal {
                 new MigrationHistory(List.copyOf(ended)),
                 lastMigration,
                 plan.nextFreeNumber(),
-                old.graphId());
+                old.graphId(),
+                List.of());
     }
 
     private MisreadSql.Rewritten mend(List<SourceFile> graph) {

@@ -58,6 +58,8 @@ record Headway(MigrationReport report, long countedAtMillis) {
     String outlook() {
         if (report.phase() != Phase.FILLING) {
             return Words.lower(report.phase()).replace('_', ' ');
+        } else if (!report.detail().isEmpty()) {
+            return report.detail();
         }
         String rate = whole().rows == 0
                 ? ""

@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.Status;
+import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -62,11 +63,19 @@ public final class Reports {
                 report.refusedSteps() == 0
                         ? ""
                         : " " + report.refusedSteps() + " steps of a deposed coordinator were refused.",
-                report.work().isEmpty() ? " No row was touched." : work(report));
+                report.work().isEmpty() ? withoutWork(report) : work(report));
+    }
+
+    /** The rows that a source fills are counted as its changes. */
+    private static String withoutWork(MigrationReport report) {
+        return report.estimate().rowsWritten() > 0
+                        && report.tables().stream().anyMatch(table -> table.changeClass() == ChangeClass.BACKFILL)
+                ? ""
+                : " No row was touched.";
     }
 
     private static String detail(MigrationReport report) {
-        boolean isRemark = report.phase() == Phase.DONE || report.phase() == Phase.HELD;
+        boolean isRemark = List.of(Phase.FILLING, Phase.HELD, Phase.DONE).contains(report.phase());
         return report.detail().isEmpty() ? "" : (isRemark ? " " : " Reason: ") + report.detail();
     }
 

@@ -79,6 +79,7 @@ public final class Admissions {
 
     private final LeaderTerm term;
     private final Surveyor surveyor;
+    private final SourceFills fills;
     private final Planner planner;
     private final RequestPlanner requests;
     private final LateRehearsals rehearsals;
@@ -138,6 +139,7 @@ public final class Admissions {
         this.rehearsals = rehearsals;
         this.term = term;
         this.surveyor = surveyor;
+        fills = new SourceFills(term);
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
         this.background = background;
@@ -249,7 +251,12 @@ public final class Admissions {
             Journal journal, PlanRequest request, Look look, Function<PlannedChange, List<Blocker>> blockers) {
         long nowMillis = term.loop().wallMillis();
         return CompletableFuture.supplyAsync(() -> plan(journal, request, look, blockers, nowMillis), background)
-                .thenCompose(admission -> admission);
+                .thenCompose(admission -> admission)
+                .thenCompose(admission -> fills.include(
+                        admission,
+                        journal,
+                        beginsAgain(journal, request) ? Budget.UNLIMITED : budgetOf(request),
+                        surveyor));
     }
 
     private CompletableFuture<Admission> plan(
@@ -442,17 +449,17 @@ public final class Admissions {
                                         options)
                                 .withObstacle(Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"),
                         background)
-                .thenCompose(plan ->
-                        plan.transition().forks() >= old.plan().transition().forks()
-                                        || saferThan(plan, journal, new PlanRequest(List.of(), options))
-                                                .isPresent()
-                                ? CompletableFuture.completedFuture(Optional.<Migration>empty())
-                                : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
-                                        .thenApply(ruling -> Optional.of(old.carriedOutBy(
-                                                plan,
-                                                PlannedChange.claimOf(plan, journal.live(), old.edits())
-                                                        .footprint(),
-                                                ruling.whateverTheEstimate().forecast))));
+                .thenCompose(plan -> plan.transition().forks()
+                                        >= old.plan().transition().forks()
+                                || saferThan(plan, journal, new PlanRequest(List.of(), options))
+                                        .isPresent()
+                        ? CompletableFuture.completedFuture(Optional.<Migration>empty())
+                        : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                                .thenApply(ruling -> Optional.of(old.carriedOutBy(
+                                        fills.withFills(plan, journal.live().catalog()),
+                                        PlannedChange.claimOf(plan, journal.live(), old.edits())
+                                                .footprint(),
+                                        ruling.whateverTheEstimate().forecast))));
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {

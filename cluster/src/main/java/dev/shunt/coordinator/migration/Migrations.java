@@ -39,6 +39,7 @@ public final class Migrations {
 
     private final Generations generations;
     private final SpotChecks spotChecks;
+    private final SourceFills fills;
     private final RequestFence fence;
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
@@ -50,6 +51,7 @@ public final class Migrations {
         this.spotChecks = spotChecks;
         this.generations = generations;
         this.term = term;
+        fills = new SourceFills(term);
         fence = new RequestFence(term);
 
         log = new MigrationLog(term.state().journal());
@@ -89,6 +91,11 @@ public final class Migrations {
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
+        if (!fills.lets(term.state().journal().running(migration).orElseThrow())) {
+            return CompletableFuture.completedFuture(refusal(
+                    "Migration %d stays held, as a source has yet to fill its columns. Promote it again then.",
+                    migration));
+        }
         if (!request.after().map(fence::admits).orElse(true)) {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
@@ -124,9 +131,11 @@ public final class Migrations {
                     .filter(running -> !(running.migration().needsFilling()
                             && term.ledger().lacksTwins(running.migration())))
                     .filter(spotChecks::lets)
+                    .filter(fills::lets)
                     .map(running -> conclusion(running, journal))
                     .flatMap(Optional::stream)
                     .findFirst()
+                    .or(() -> fills.rollBack(journal))
                     .ifPresent(step -> {
                         swapping = true;
                         term.afterwards(term.append(step), () -> swapping = false);
@@ -182,6 +191,7 @@ public final class Migrations {
                         .filter(report -> report.id() == migration)
                         .findFirst())
                 .map(spotChecks::withUndecided)
+                .map(fills::withProgress)
                 .orElseThrow(
                         () -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
     }

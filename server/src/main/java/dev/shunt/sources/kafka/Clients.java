@@ -19,7 +19,7 @@ record Clients(Consumer<byte[], byte[]> consumer, TopicAdmin admin, BatchFetcher
     }
 
     /** The client throws if it is closed by an interrupted thread. */
-    private static void close(Consumer<byte[], byte[]> consumer) {
+    static void close(Consumer<byte[], byte[]> consumer) {
         boolean wasInterrupted = Thread.interrupted();
         try {
             consumer.close(CloseOptions.timeout(Duration.ZERO));

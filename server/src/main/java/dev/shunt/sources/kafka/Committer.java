@@ -111,6 +111,12 @@ final class Committer {
         }
     }
 
+    /** The same, and then gives the position, unless the sink has something beyond it. */
+    Optional<Offsets> commitAll() {
+        commit();
+        return whole.filter(_ -> !isOpen).map(_ -> committed);
+    }
+
     /** How many offsets below these have not been committed. */
     long lag(Map<TopicPartition, Long> last) {
         return last.entrySet().stream()

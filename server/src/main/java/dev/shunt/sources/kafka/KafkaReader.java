@@ -28,10 +28,12 @@ public final class KafkaReader {
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         try {
             Clients.with(spec, sink.name(), clients -> {
-                if (spec.followsOnlyTopics()) {
-                    new TopicReader(spec, clients, sink).follow();
-                } else {
-                    new OriginReader(spec, clients, sink).follow();
+                try (var fills = new TopicFills(spec, sink, clients.admin())) {
+                    if (spec.followsOnlyTopics()) {
+                        new TopicReader(spec, clients, sink, fills).follow();
+                    } else {
+                        new OriginReader(spec, clients, sink, fills).follow();
+                    }
                 }
             });
         } catch (RetriableException | InterruptException e) {

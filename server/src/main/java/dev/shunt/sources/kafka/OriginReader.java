@@ -39,6 +39,7 @@ final class OriginReader {
     }
 
     private final Sink sink;
+    private final TopicFills fills;
     private final String prefix;
     private final boolean isPostgres;
     private final Notifications notifications;
@@ -59,8 +60,9 @@ final class OriginReader {
     private boolean isInSnapshot;
     private Optional<String> awaited = Optional.empty();
 
-    OriginReader(SourceSpec.Kafka spec, Clients clients, Sink sink) {
+    OriginReader(SourceSpec.Kafka spec, Clients clients, Sink sink, TopicFills fills) {
         this.sink = sink;
+        this.fills = fills;
         Map<String, String> connector = sink.record().connectorSettings().orElseThrow();
         Map<String, String> topics = sink.record().spec().tables();
         prefix = connector.get("topic.prefix");
@@ -103,9 +105,9 @@ final class OriginReader {
     }
 
     private void add(SourceSpec.Kafka spec, Target target, Optional<Offsets.Topic> position, Holes holes) {
-        Optional<Offsets.Topic> start =
-                position.filter(_ -> sink.addedColumns(target).isEmpty()
-                        && sink.widenedColumns(target).isEmpty());
+        Optional<Offsets.Topic> start = position.filter(_ -> fills.takes(target)
+                || (sink.addedColumns(target).isEmpty()
+                        && sink.widenedColumns(target).isEmpty()));
         String topic = sink.record().spec().tables().get(target.name());
         tables.add(new OriginTable(
                 spec,
@@ -196,6 +198,9 @@ final class OriginReader {
         committer.spillIfLarge();
         if (sink.isDue() || (step == Step.NEEDS_A_ROUND && sink.hasPending())) {
             committer.commit();
+        }
+        if (step == Step.NEEDS_A_ROUND && fills.isDue()) {
+            committer.commitAll().ifPresent(fills::step);
         }
         if (step != Step.MADE) {
             intake.fill(step == Step.NEEDS_A_ROUND);
@@ -505,7 +510,9 @@ final class OriginReader {
                 .collect(Collectors.joining(", "));
         sink.report(
                 isCopying() ? State.COPYING : State.STREAMING,
-                awaited.orElse(last.size() + " partitions") + (absent.isEmpty() ? "" : "; no topic yet: " + absent),
+                awaited.orElse(last.size() + " partitions")
+                        + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
+                        + fills.describe(),
                 Optional.of(committer.lag(last)));
     }
 }

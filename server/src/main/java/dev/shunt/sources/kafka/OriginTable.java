@@ -98,7 +98,7 @@ final class OriginTable {
 
     void beginCatchingUp() {
         if (isReadAgain && !isCatchingUp) {
-            sink.truncate(target);
+            sink.replace(target);
         }
         isCatchingUp = true;
     }
@@ -131,7 +131,7 @@ final class OriginTable {
         unchecked.clear();
         flaw = Optional.empty();
         absent.forgetRows();
-        sink.truncate(target);
+        sink.replace(target);
         hadRows |= rowsLeft > 0;
         rowsLeft = 0;
     }

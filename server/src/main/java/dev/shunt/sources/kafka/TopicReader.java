@@ -39,6 +39,7 @@ final class TopicReader {
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Sink sink;
+    private final TopicFills fills;
     private final BatchFetcher fetcher;
     private final TransactionWatch watch;
     private final Holes holes;
@@ -49,8 +50,9 @@ final class TopicReader {
     private Optional<Scout> scout = Optional.empty();
     private boolean readingCut;
 
-    TopicReader(SourceSpec.Kafka spec, Clients clients, Sink sink) {
+    TopicReader(SourceSpec.Kafka spec, Clients clients, Sink sink, TopicFills fills) {
         this.sink = sink;
+        this.fills = fills;
         admin = clients.admin();
         consumer = clients.consumer();
         fetcher = clients.fetcher();
@@ -86,7 +88,7 @@ final class TopicReader {
                     .formatted(topic, String.join(", ", widened)));
         }
         List<String> lacking = Lists.concatenate(added, widened);
-        if (!sink.record().wasReset() && lacking.isEmpty()) {
+        if (!sink.record().wasReset() && (lacking.isEmpty() || fills.takes(target))) {
             return new TopicProgress(spec, sink, target, cleanup, start, holes);
         }
         replaying = true;
@@ -102,11 +104,13 @@ final class TopicReader {
         }
         // Any other topic may have lost the records of rows that are still wanted.
         if (cleanup.keepsEveryKey()) {
-            sink.truncate(target);
+            sink.replace(target);
         } else if (target.hasRowId() && sink.holdsRow(target, row -> !RowIds.isOfARecord(row))) {
             throw Halt.stopped(("%s has no key, and holds rows that cannot be matched with the records of %s, so"
                             + " reading those again would repeat them; delete its rows first")
                     .formatted(target.name(), topic));
+        } else {
+            sink.overwrite(target);
         }
         var progress = new TopicProgress(spec, sink, target, cleanup, Offsets.Topic.unread(topic, start.id()), holes);
         progress.replayOver(before, lacking);
@@ -145,10 +149,14 @@ final class TopicReader {
                 startScout();
             }
             sink.noteEnd(now, () -> committedLag(ends) == 0);
-            sink.report(state(), assigned.size() + " partitions", Optional.of(committedLag(ends)));
+            sink.report(state(), assigned.size() + " partitions" + fills.describe(), Optional.of(committedLag(ends)));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
                 poll();
+                if (fills.isDue() && !isHolding()) {
+                    commit();
+                    fills.step(committed);
+                }
             }
             if (isInDoubt() && !readingCut && lagOf(offsets(), ends) == 0) {
                 topics.values().forEach(TopicProgress::requireAllColumns);

@@ -26,6 +26,7 @@ final class ChangeStream {
     private final Changes changes;
     private final List<Origin> origins;
     private final GapWatch gaps;
+    private final TableFills fills;
     private final Optional<StopAhead> stop;
 
     /** The place before the {@link #stop}, once the stream has passed it and is read only to explain the catalog. */
@@ -47,6 +48,7 @@ final class ChangeStream {
             List<Origin> origins,
             Changes changes,
             GapWatch gaps,
+            TableFills fills,
             Optional<StopAhead> stop) {
         this.server = server;
         this.sink = sink;
@@ -54,6 +56,7 @@ final class ChangeStream {
         this.changes = changes;
         this.origins = origins;
         this.gaps = gaps;
+        this.fills = fills;
         this.stop = stop;
     }
 
@@ -99,7 +102,8 @@ final class ChangeStream {
     private void step(SlotStream stream) throws SQLException {
         boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
-        boolean commits = !changes.inTransaction() && changes.mayCommit() && isWorthCommitting(idle, tick);
+        boolean commits =
+                !changes.inTransaction() && changes.mayCommit() && (fill(idle) || isWorthCommitting(idle, tick));
         if (commits) {
             commit(stream);
         }
@@ -110,6 +114,16 @@ final class ChangeStream {
             report();
             lastTickAt = System.nanoTime();
         }
+    }
+
+    /** True if it has given the sink rows. */
+    private boolean fill(boolean idle) throws SQLException {
+        if (fills.isEmpty() || !hasCommitted || gaps.awaited().isPresent() || stop.isPresent()) {
+            return false;
+        }
+        Optional<Position> next = fills.step(position, changes.appliedUpTo(), idle);
+        position = next.orElse(position);
+        return next.isPresent();
     }
 
     private boolean isWorthCommitting(boolean idle, boolean tick) {
@@ -138,7 +152,7 @@ final class ChangeStream {
         reported = state();
         sink.report(
                 reported,
-                "slot %s at %s".formatted(position.slot(), Server.show(position.lsn())),
+                "slot %s at %s".formatted(position.slot(), Server.show(position.lsn())) + fills.describe(),
                 Optional.of(Math.max(0, end - position.lsn())));
     }
 

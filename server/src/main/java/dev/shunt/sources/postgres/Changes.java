@@ -5,6 +5,7 @@ import dev.shunt.sources.sink.InheritedRows;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Turns the server's messages into changes of rows. */
 final class Changes {
@@ -24,6 +25,10 @@ final class Changes {
             RowLayout layout,
             Optional<List<String>> lacking,
             boolean hasSameKey) {}
+
+    private interface Action {
+        void applyTo(Table table) throws SQLException;
+    }
 
     private final Sink sink;
     private final RejectedRows rejected;
@@ -37,6 +42,7 @@ final class Changes {
     private final Map<Long, List<Target>> descendants = new HashMap<>();
 
     private final GapWatch gaps;
+    private final TableFills fills;
     private final ResumeCheck resume;
     private final long holdUntil;
     private Optional<PgOutputMessage.Begin> last;
@@ -59,9 +65,11 @@ final class Changes {
             Position position,
             List<Origin> origins,
             GapWatch gaps,
+            TableFills fills,
             long confirmed,
             long holdUntil) {
         this.gaps = gaps;
+        this.fills = fills;
         this.holdUntil = holdUntil;
         resume = new ResumeCheck(position, confirmed);
         last = position.last();
@@ -125,7 +133,7 @@ final class Changes {
         }
     }
 
-    void apply(PgOutputMessage message) {
+    void apply(PgOutputMessage message) throws SQLException {
         switch (message) {
             case PgOutputMessage.Begin begin -> {
                 resume.saw(begin);
@@ -162,6 +170,7 @@ final class Changes {
                     if (isApplying) {
                         sink.truncate(table.target);
                         rejected.clear(table.target);
+                        fills.of(oid).ifPresent(TableFill::noteTruncation);
                     }
                     gaps.truncated(oid, current.transaction());
                 }));
@@ -205,6 +214,7 @@ final class Changes {
     }
 
     private void noteChange(long oid, Tuple row) {
+        fills.of(oid).ifPresent(fill -> followed(oid).ifPresent(table -> fill.noteChange(() -> table.layout.key(row))));
         if (sink.record().inheritance().isPresent()) {
             inheritedRows(oid)
                     .ifPresent(
@@ -224,15 +234,19 @@ final class Changes {
         }
     }
 
-    private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
+    private void change(long oid, String operation, Tuple tuple, Action action) throws SQLException {
         requireNoAncestor(oid);
         noteChange(oid, tuple);
         changeNumber++;
         Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
         described = Optional.empty();
-        followed(oid).ifPresent(table -> {
+        if (followed(oid).orElse(null) instanceof Table table) {
             if (isApplying) {
-                table.lacking.ifPresent(table.origin::requireColumnsAmong);
+                table.lacking
+                        .filter(sent -> fills.of(oid)
+                                .filter(fill -> fill.excuses(sent, current.commitLsn()))
+                                .isEmpty())
+                        .ifPresent(table.origin::requireColumnsAmong);
             }
             if (isApplying
                     && (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.origin, partition.get())))) {
@@ -244,13 +258,13 @@ final class Changes {
                 return;
             }
             try {
-                action.accept(table);
+                action.applyTo(table);
             } catch (Unreadable why) {
                 String place = "%s, change %d of transaction %s"
                         .formatted(table.target.name(), changeNumber, Server.show(current.commitLsn()));
                 sink.reject(place, table.layout.describe(operation, tuple), why);
             }
-        });
+        }
     }
 
     /** The server sends an update that brings a row into the publication's filter as an insert. */
@@ -266,12 +280,13 @@ final class Changes {
         }
     }
 
-    private void update(Table table, PgOutputMessage.Update update) {
+    private void update(Table table, PgOutputMessage.Update update) throws SQLException {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
         Object[] oldKey = table.layout.key(update.old().orElse(row));
         RowChange arrival;
         try {
-            arrival = table.target.upsert(table.layout.row(row, () -> before(table, oldKey, row)));
+            Optional<Object[]> after = rowAfter(table, oldKey, row);
+            arrival = after.isPresent() ? table.target.upsert(after.get()) : table.target.delete(oldKey);
         } catch (Unreadable why) {
             sink.markStale(table.target, () -> oldKey);
             sink.markStale(table.target, () -> table.layout.key(row));
@@ -287,6 +302,17 @@ final class Changes {
             sink.add(departure);
         }
         add(table, arrival);
+    }
+
+    /** Empty if the table is being filled, and can do without the row. */
+    private Optional<Object[]> rowAfter(Table table, Object[] oldKey, Tuple row) throws SQLException {
+        Supplier<Object[]> here = () -> before(table, oldKey, row);
+        Optional<TableFill> fill = fills.of(table.origin.oid())
+                .filter(unfinished -> unfinished.mustLookAhead(
+                        table.layout.leftOutOf(row), oldKey, !Arrays.equals(oldKey, table.layout.key(row))));
+        return fill.isEmpty()
+                ? Optional.of(table.layout.row(row, here))
+                : fill.get().lookAhead(row, table.layout.sent(), here).map(ahead -> table.layout.row(row, () -> ahead));
     }
 
     private void add(Table table, RowChange upsert) {

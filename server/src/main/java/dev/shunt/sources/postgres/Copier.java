@@ -64,18 +64,11 @@ final class Copier {
             Map<Origin, Coverage> coverages = lock(unfinished, connection);
             for (Origin origin : unfinished) {
                 if (replaces) {
-                    sink.truncate(origin.target());
+                    sink.replace(origin.target());
                     rejected.clear(origin.target());
                 }
                 copy(origin, connection, lsn);
-                position = position.with(
-                        origin.target(),
-                        new Copy(
-                                origin.oid(),
-                                origin.columns(),
-                                Optional.of(lsn),
-                                coverages.get(origin),
-                                Optional.empty()));
+                position = position.with(origin.target(), Copy.of(origin, lsn, coverages.get(origin)));
                 if (!replaces) {
                     sink.commit(position);
                 }

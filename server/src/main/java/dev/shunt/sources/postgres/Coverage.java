@@ -2,6 +2,7 @@ package dev.shunt.sources.postgres;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,6 +114,22 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
     boolean hasSameColumnAs(Coverage later, String column) {
         return Objects.equals(columns.get(column), later.columns.get(column))
                 && typeOf(column).equals(later.typeOf(column));
+    }
+
+    /** The same, but with these columns as they are in a later one. */
+    Coverage withColumnsOf(Coverage later, Collection<String> names) {
+        var numbers = new HashMap<>(columns);
+        var types = new HashMap<>(structure.map(Structure::types).orElse(Map.of()));
+        for (String name : names) {
+            numbers.put(name, later.columns.get(name));
+            types.compute(name, (_, _) -> later.typeOf(name).orElse(null));
+        }
+        return new Coverage(
+                membership,
+                files,
+                numbers,
+                structure.map(old -> new Structure(
+                        old.key, old.attachments, types, old.lineage, old.withdrawals, old.lastWithdrawn)));
     }
 
     private Optional<String> typeOf(String column) {

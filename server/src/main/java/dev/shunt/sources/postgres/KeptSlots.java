@@ -49,7 +49,7 @@ public final class KeptSlots {
                                 .getOrDefault(
                                         position.slot(), Position.first(source).slot()),
                         position.lsn(),
-                        Target.renumber(position.tables(), ids),
+                        Target.renumber(position.withoutColumnFills().tables(), ids),
                         position.timeline(),
                         position.last(),
                         position.places()));

@@ -65,7 +65,7 @@ record Origin(
     private static final String IDENTITY = """
             SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
             JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
-            WHERE c.oid = ?::oid AND\s""" + IS_IDENTITY;
+            WHERE c.oid = ?::oid AND\s""" + IS_IDENTITY + " ORDER BY array_position(indkey::int2[], attnum)";
 
     /** CHAR is left out, as its padding tells no two values apart. */
     private static final String TEXT_COLUMNS = """
@@ -106,7 +106,7 @@ record Origin(
         requireSameKey(server, table[0], name, target, key);
         requireFitPartitions(server, table[0], name);
         List<String> columns = sharedColumns(onServer, name, match);
-        String select = "SELECT %s FROM %s WHERE %s"
+        String select = "SELECT %s FROM %s WHERE (%s)"
                 .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
         long oid = Long.parseLong(table[0]);
         return new Origin(
@@ -186,11 +186,14 @@ record Origin(
         }
     }
 
+    /** The columns of the table's primary key or replica identity, in their order. */
+    static List<String> identity(Server server, String oid) throws SQLException {
+        return server.query(IDENTITY, oid).stream().map(row -> row[0]).toList();
+    }
+
     private static void requireSameKey(Server server, String oid, String name, Target target, List<String> key)
             throws SQLException {
-        Set<String> identity =
-                server.query(IDENTITY, oid).stream().map(row -> row[0]).collect(Collectors.toSet());
-        if (!identity.equals(Set.copyOf(key))) {
+        if (!Set.copyOf(identity(server, oid)).equals(Set.copyOf(key))) {
             throw Halt.stopped(("%s has the key %s, so %s on the server needs that as its primary key or its"
                             + " replica identity, and not deferrable")
                     .formatted(target.name(), key, name));

@@ -36,9 +36,23 @@ record Position(
      * @param columns those that were taken from the server
      * @param lsn once the copy is whole: it holds the transactions that committed before this
      * @param gap why the stream has not kept the copy right, if it has not
+     * @param fill present while it lacks rows or columns, which are brought beside the stream
      */
-    record Copy(long oid, List<String> columns, Optional<Long> lsn, Coverage coverage, Optional<String> gap) {
-        static final Copy UNFINISHED = new Copy(0, List.of(), Optional.empty(), Coverage.NONE, Optional.empty());
+    record Copy(
+            long oid,
+            List<String> columns,
+            Optional<Long> lsn,
+            Coverage coverage,
+            Optional<String> gap,
+            Optional<Fill> fill) {
+        static final Copy UNFINISHED =
+                new Copy(0, List.of(), Optional.empty(), Coverage.NONE, Optional.empty(), Optional.empty());
+
+        /** One that the stream keeps right from this place on. */
+        static Copy of(Origin origin, long lsn, Coverage coverage) {
+            return new Copy(
+                    origin.oid(), origin.columns(), Optional.of(lsn), coverage, Optional.empty(), Optional.empty());
+        }
 
         /** It keeps its columns, which tell that it {@link #wasFollowed}. */
         Copy unfinished() {
@@ -55,7 +69,23 @@ record Position(
         }
 
         Copy withColumns(List<String> next) {
-            return new Copy(oid, next, lsn, coverage, gap);
+            return new Copy(oid, next, lsn, coverage, gap, fill);
+        }
+
+        Copy with(Optional<Fill> progress) {
+            return new Copy(oid, columns, lsn, coverage, gap, progress);
+        }
+
+        /** With the origin's other columns too, as the server has them now. */
+        Copy widenedTo(Origin origin) {
+            List<String> added = origin.columns().stream()
+                    .filter(column -> !columns.contains(column))
+                    .toList();
+            return new Copy(oid, origin.columns(), lsn, coverage.withColumnsOf(origin.coverage(), added), gap, fill);
+        }
+
+        boolean lacksRows() {
+            return fill.filter(Fill::bringsRows).isPresent();
         }
 
         /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
@@ -72,7 +102,7 @@ record Position(
                 }
                 origin.requireColumnsAmong(onServer);
             }
-            return new Copy(oid, columns, lsn, reading.coverage(), found);
+            return new Copy(oid, columns, lsn, reading.coverage(), found, fill);
         }
     }
 
@@ -106,6 +136,13 @@ record Position(
     Position withoutCopies() {
         var next = new TreeMap<>(tables);
         next.replaceAll((_, copy) -> copy.unfinished());
+        return withTables(next);
+    }
+
+    /** For another cluster, in which the columns that were being filled are absent, and their slots mean something else. */
+    Position withoutColumnFills() {
+        var next = new TreeMap<>(tables);
+        next.replaceAll((_, copy) -> copy.with(copy.fill.filter(Fill::bringsRows)));
         return withTables(next);
     }
 
@@ -157,6 +194,6 @@ record Position(
     /** Whether the stream has brought the tables that were copied earlier up to those copied later. */
     boolean isConsistent() {
         return tables.values().stream()
-                .allMatch(copy -> copy.lsn.filter(at -> at <= lsn).isPresent());
+                .allMatch(copy -> copy.lsn.filter(at -> at <= lsn).isPresent() && !copy.lacksRows());
     }
 }

@@ -38,7 +38,8 @@ public final class PostgresReader {
     private static void read(SourceSpec.Postgres spec, Sink sink, Optional<StopAhead> stop) {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
         try (var server = new Server(spec);
-                var rejected = new RejectedRows(sink)) {
+                var rejected = new RejectedRows(sink);
+                var fills = new TableFills()) {
             server.requireNotToBeAwaited();
             position = position.on(Timeline.continuing(position, server));
             var origins = new ArrayList<Origin>();
@@ -47,7 +48,7 @@ public final class PostgresReader {
                 origins.add(Origin.find(server, table.getValue(), sink.target(table.getKey())));
             }
             requireDistinct(origins);
-            position = adopt(origins, position, sink);
+            position = adopt(origins, position, sink, server);
             GapWatch.requireNone(position, origins);
             // The slot's name is in the log before the slot exists, so that no crash can leave one behind unknown.
             sink.commit(position);
@@ -59,10 +60,18 @@ public final class PostgresReader {
                     rejected,
                     position.isReachedFrom(confirmed) ? position : position.at(confirmed, Optional.empty()));
             position = copier.copyUnfinished(origins);
+            fills.open(server, sink, origins, position);
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(
-                    sink, rejected, position, origins, gaps, confirmed, copier.replaces() ? position.furthestLsn() : 0);
-            new ChangeStream(server, sink, position, origins, changes, gaps, stop).follow(confirmed);
+                    sink,
+                    rejected,
+                    position,
+                    origins,
+                    gaps,
+                    fills,
+                    confirmed,
+                    copier.replaces() ? position.furthestLsn() : 0);
+            new ChangeStream(server, sink, position, origins, changes, gaps, fills, stop).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();
             throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
@@ -111,33 +120,65 @@ public final class PostgresReader {
     }
 
     /** A copy replaces a table's rows, so one that others have written is taken only on request. */
-    private static Position adopt(List<Origin> origins, Position position, Sink sink) {
+    private static Position adopt(List<Origin> origins, Position position, Sink sink, Server server)
+            throws SQLException {
         var tables = new TreeMap<Integer, Copy>();
+        var added = new ArrayList<Origin>();
         for (Origin origin : origins) {
             Copy copy = position.copyOf(origin.target());
             if (copy == null && !sink.record().wasReset() && sink.holdsRows(origin.target())) {
                 throw Halt.stopped("table %s already holds rows; delete them, or run shunt reset-source to replace them"
                         .formatted(origin.target().name()));
+            } else if (copy == null) {
+                added.add(origin);
+            } else {
+                tables.put(origin.target().id(), keep(copy, origin, sink, server));
             }
-            tables.put(origin.target().id(), copy == null ? Copy.UNFINISHED : keep(copy, origin, sink));
+        }
+        // The stream of the other tables need not wait for an empty one.
+        boolean isStreaming = !tables.isEmpty() && !position.withTables(tables).isBroken();
+        for (Origin origin : added) {
+            Copy copy = Copy.UNFINISHED;
+            if (isStreaming) {
+                long from = server.endOfUnwrittenLog();
+                copy = Copy.of(origin, from, origin.coverage()).with(Optional.of(Fill.of(List.of(), from)));
+            }
+            tables.put(origin.target().id(), copy);
         }
         return position.withTables(tables);
     }
 
     /**
-     * The stream brings only rows that change, so a column that has been added here needs another copy. So does
+     * The stream brings only rows that change, so a column that has been added here needs another copy, unless it is still hidden. So does
      * one that had rounded values and has been widened.
      */
-    private static Copy keep(Copy copy, Origin origin, Sink sink) {
+    private static Copy keep(Copy copy, Origin origin, Sink sink, Server server) throws SQLException {
         if (sink.record().inexactColumns().isEmpty()) {
             origin.target().assumeRounded();
         }
         if (copy.oid() == origin.oid() && copy.gap().isPresent()) {
             return copy;
+        } else if (copy.oid() == origin.oid()
+                && !copy.lacksRows()
+                && lacksOnlyHiddenColumns(copy, origin)
+                && sink.beginFill(origin.target())) {
+            List<Integer> slots = origin.target().hiddenSlots();
+            Optional<Fill> begun = copy.fill()
+                    .filter(fill -> fill.slots().equals(slots) && copy.columns().equals(origin.columns()));
+            return begun.isPresent()
+                    ? copy
+                    : copy.widenedTo(origin).with(Optional.of(Fill.of(slots, server.endOfUnwrittenLog())));
         }
         boolean hasAllValues = copy.columns().containsAll(origin.columns())
                 && sink.addedColumns(origin.target()).isEmpty()
                 && sink.widenedColumns(origin.target()).isEmpty();
-        return copy.oid() == origin.oid() && hasAllValues ? copy.withColumns(origin.columns()) : copy.unfinished();
+        return copy.oid() == origin.oid() && hasAllValues
+                ? copy.withColumns(origin.columns()).with(copy.fill().filter(Fill::bringsRows))
+                : copy.unfinished();
+    }
+
+    private static boolean lacksOnlyHiddenColumns(Copy copy, Origin origin) {
+        List<String> hidden = origin.match().fields(origin.target().hiddenColumns());
+        return origin.columns().stream().allMatch(column -> copy.columns().contains(column) || hidden.contains(column));
     }
 }

@@ -47,6 +47,10 @@ final class RowLayout {
         }
     }
 
+    List<String> sent() {
+        return sent;
+    }
+
     Object[] row(Tuple tuple) {
         Object[] row = target.newRow();
         for (int column = 0; column < row.length; column++) {

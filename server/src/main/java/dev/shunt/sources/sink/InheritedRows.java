@@ -56,7 +56,7 @@ public final class InheritedRows implements AutoCloseable {
     private boolean isLost(Object[] row, PendingChanges commit) {
         return commit.latestLike(table.delete(row))
                 .filter(change -> change.deletes()
-                        || !Arrays.equals(change.row(), table.upsert(row).row()))
+                        || !Arrays.equals(change.row(), table.encode(row).row()))
                 .filter(change -> changedAtOrigin.get(change.key()) == null)
                 .isPresent();
     }

@@ -9,8 +9,13 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.session.transaction.WriteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The changes since the last commit: whole transactions of the other system, and then perhaps part of one. One that is
@@ -30,6 +35,10 @@ final class PendingChanges implements AutoCloseable {
     /** A load cannot give up its last rows, so these are kept to commit the whole transactions without a partial one. */
     private final List<RowChange> first = new ArrayList<>();
 
+    /** The tables that the open transaction replaces. */
+    private final Map<StoreId, Replacement> replacements = new HashMap<>();
+
+    private final Set<StoreId> replaced = new HashSet<>();
     private long rejects;
     private long repeats;
     private long bytes;
@@ -42,6 +51,27 @@ final class PendingChanges implements AutoCloseable {
     }
 
     void add(RowChange change) {
+        Replacement replacement = replacements.isEmpty() ? null : replacements.get(change.table());
+        if (replacement == null || !replacement.absorbs(change)) {
+            write(change);
+        }
+    }
+
+    /** Begins a {@link Replacement}, which is to be given the committed rows, for the open transaction. */
+    void replace(StoreId table, boolean deletesTheRest, Consumer<Replacement> addingOldRows) {
+        if (replacements.containsKey(table) && replacements.get(table).isUntouched()) {
+            return;
+        }
+        deleteOwnRows(table);
+        var replacement = new Replacement(table, database.scratchMap(_ -> {}), deletesTheRest);
+        try {
+            addingOldRows.accept(replacement);
+        } finally {
+            replacements.put(table, replacement);
+        }
+    }
+
+    private void write(RowChange change) {
         if (isEmpty()) {
             firstChangeAt = System.nanoTime();
         }
@@ -64,6 +94,11 @@ final class PendingChanges implements AutoCloseable {
     }
 
     void endTransaction() {
+        if (!replacements.isEmpty()) {
+            replacements.values().forEach(replacement -> replacement.finish(this::write));
+            replaced.addAll(replacements.keySet());
+            closeReplacements();
+        }
         whole = new Count(all.size(), rejects, repeats, bytes);
     }
 
@@ -92,8 +127,9 @@ final class PendingChanges implements AutoCloseable {
                         tables, first.subList(0, Math.toIntExact(whole.rows)), List.of(), Optional.of(offset)));
     }
 
-    /** Deletes the rows that these changes have written to the table. */
+    /** Deletes the rows that these changes have written to the table. The caller sees to the committed ones. */
     void deleteOwnRows(StoreId table) {
+        Optional.ofNullable(replacements.remove(table)).ifPresent(Replacement::close);
         all.changesOf(table)
                 .ifPresent(own ->
                         own.rows(new byte[0], all.size()).forEach(row -> add(RowChange.delete(table, row.getKey()))));
@@ -101,25 +137,40 @@ final class PendingChanges implements AutoCloseable {
 
     /** Whether a commit may write to the table. */
     boolean writes(StoreId table) {
-        return whole.rows > 0 && all.changesOf(table).isPresent();
+        return replaced.contains(table)
+                || (whole.rows > 0 && all.changesOf(table).isPresent());
     }
 
     /** The last change of the same key as this one. */
     Optional<RowChange> latestLike(RowChange change) {
         return all.changesOf(change.table())
                 .map(own -> own.latest(change.key(), all.size()))
-                .map(row -> new RowChange(change.table(), change.key(), row));
+                .map(row -> new RowChange(change.table(), change.key(), row))
+                .or(() -> replacementOf(change).flatMap(old -> old.latestOf(change.key())));
     }
 
     /** Whether more than so many changes have the same key as this one. */
     boolean hasMoreLike(RowChange change, int than) {
-        return all.changesOf(change.table())
-                .filter(own -> own.isChangedMoreThan(change.key(), than))
-                .isPresent();
+        int leftOut =
+                replacementOf(change).map(old -> old.changesOf(change.key())).orElse(0);
+        return leftOut > than
+                || all.changesOf(change.table())
+                        .filter(own -> own.isChangedMoreThan(change.key(), than - leftOut))
+                        .isPresent();
     }
 
     @Override
     public void close() {
         all.close();
+        closeReplacements();
+    }
+
+    private Optional<Replacement> replacementOf(RowChange change) {
+        return Optional.ofNullable(replacements.get(change.table()));
+    }
+
+    private void closeReplacements() {
+        replacements.values().forEach(Replacement::close);
+        replacements.clear();
     }
 }

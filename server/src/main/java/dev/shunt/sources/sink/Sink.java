@@ -8,9 +8,11 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,6 +38,7 @@ public final class Sink implements AutoCloseable {
     private final Database database;
     private final Register register;
     private final Consumer<ReaderActivity> observer;
+    private final Supplier<List<Catalog.Writable>> widened;
     private final Catalog catalog;
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Map<Target, InheritedRows> inherited = new HashMap<>();
@@ -44,6 +48,12 @@ public final class Sink implements AutoCloseable {
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
     private Snapshot committed;
+
+    /** The tables whose hidden columns lack values, and those of them that will not after the next commit. */
+    private final Set<Target> filling = new HashSet<>();
+
+    private final Set<Target> filled = new HashSet<>();
+    private final Map<StoreId, UnfilledRows> unfilled = new HashMap<>();
 
     private StaleRows stale;
     /** As of the last transaction that has ended. */
@@ -55,7 +65,14 @@ public final class Sink implements AutoCloseable {
 
     private State shown = State.STARTING;
 
-    public Sink(Database database, Register register, Register.Entry entry, Consumer<ReaderActivity> observer) {
+    /** @param widened the tables to which migrations are adding columns, with those */
+    public Sink(
+            Database database,
+            Register register,
+            Register.Entry entry,
+            Supplier<List<Catalog.Writable>> widened,
+            Consumer<ReaderActivity> observer) {
+        this.widened = widened;
         this.database = database;
         this.register = register;
         this.entry = entry;
@@ -107,7 +124,67 @@ public final class Sink implements AutoCloseable {
         }
         Catalog.Writable table = catalog.tables().get(name);
         return targets.computeIfAbsent(
-                name, _ -> withSameNames(new Target(table, record().spec(), record().inexactColumnsOf(table))));
+                name,
+                _ -> withSameNames(
+                        new Target(asWritten(table), table, record().spec(), record().inexactColumnsOf(table))));
+    }
+
+    private Catalog.Writable asWritten(Catalog.Writable live) {
+        return widened.get().stream()
+                .filter(wide -> wide.store().id().equals(live.store().id())
+                        && wide.slots().containsAll(live.slots()))
+                .findFirst()
+                .orElse(live);
+    }
+
+    /** True if the table lacks only the values of hidden columns. It then counts as lacking them until {@link #endFill}. */
+    public boolean beginFill(Target target) {
+        List<String> added = addedColumns(target);
+        List<String> hidden =
+                target.hiddenColumns().stream().map(target.columnNames()::get).toList();
+        if (!added.isEmpty()
+                && hidden.containsAll(added)
+                && widenedColumns(target).isEmpty()) {
+            filling.add(target);
+        }
+        return isFilling(target);
+    }
+
+    public boolean isFilling(Target target) {
+        return filling.contains(target);
+    }
+
+    /** Takes effect with the next commit. */
+    public void endFill(Target target) {
+        filled.add(target);
+    }
+
+    /** The table's rows as of the last commit, which the caller closes. From now on these values complete them. */
+    public RowCursor scanToFill(Target target, UnfilledRows values) {
+        Snapshot snapshot = committed();
+        RowCursor rows = target.scanAll(snapshot);
+        committed = null;
+        unfilled.put(target.table().store().id(), values);
+        return new RowCursor() {
+            @Override
+            public Object[] next() {
+                return rows.next();
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+                snapshot.close();
+            }
+        };
+    }
+
+    /** Writes a row with its hidden columns, as a transaction, unless it has them already. A stale one stays so. */
+    public void fill(RowChange before, RowChange after) {
+        if (!Arrays.equals(before.row(), after.row())) {
+            batch.add(after);
+            endTransaction();
+        }
     }
 
     /** A column that now names another field would hold the values of one in its old rows, and those of the other in new ones. */
@@ -143,6 +220,9 @@ public final class Sink implements AutoCloseable {
     public void add(RowChange change) {
         batch.add(change);
         stale = stale.without(change);
+        if (!unfilled.isEmpty() && unfilled.containsKey(change.table())) {
+            unfilled.get(change.table()).forget(change);
+        }
     }
 
     /** What this adds has landed before, and is not counted again. */
@@ -242,7 +322,8 @@ public final class Sink implements AutoCloseable {
     /** The row with this one's key as of the last commit. */
     public Optional<Object[]> committedRow(Target target, Object[] keyRow) {
         try (RowCursor found = target.scanKeyOf(committed(), keyRow)) {
-            return Optional.ofNullable(found.next());
+            UnfilledRows values = unfilled.get(target.table().store().id());
+            return Optional.ofNullable(found.next()).map(row -> values == null ? row : values.complete(row));
         }
     }
 
@@ -306,9 +387,37 @@ public final class Sink implements AutoCloseable {
     public void truncate(Target target) {
         forgetStaleRows(target);
         batch.deleteOwnRows(target.table().store().id());
+        forEachOldRow(target, row -> add(target.delete(row)));
+    }
+
+    /** The same, for a table that the open transaction reads again. Only the rows that differ are written. */
+    public void replace(Target target) {
+        forgetStaleRows(target);
+        endFill(target);
+        unfilled.remove(target.table().store().id());
+        compareWithOldRows(target, true);
+    }
+
+    /** The same, but the rows that do not come again stay. */
+    public void overwrite(Target target) {
+        compareWithOldRows(target, false);
+    }
+
+    private void compareWithOldRows(Target target, boolean deletesTheRest) {
+        batch.replace(
+                target.table().store().id(),
+                deletesTheRest,
+                old -> forEachOldRow(target, row -> {
+                    if (batch.latestLike(target.delete(row)).isEmpty()) {
+                        old.addOld(target.encode(row));
+                    }
+                }));
+    }
+
+    private void forEachOldRow(Target target, Consumer<Object[]> action) {
         try (RowCursor rows = target.scanAll(committed())) {
             for (Object[] row = rows.next(); row != null; row = rows.next()) {
-                add(target.delete(row));
+                action.accept(row);
             }
         }
         // A long copy may follow, and the shards should not have to keep this point for it.
@@ -350,9 +459,17 @@ public final class Sink implements AutoCloseable {
         requireNoObjection();
         Optional<Inheritance> left = record().inheritance().flatMap(this::settle);
         write(
-                record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale)
+                record().advance(
+                                position,
+                                batch.wholeChanges(),
+                                batch.wholeRejects(),
+                                targets.values(),
+                                target -> isFilling(target) && !filled.contains(target),
+                                wholeStale)
                         .with(left),
                 batch);
+        filling.removeAll(filled);
+        filled.forEach(target -> unfilled.remove(target.table().store().id()));
         rollBack();
     }
 
@@ -388,6 +505,7 @@ public final class Sink implements AutoCloseable {
 
     private void begin() {
         batch = new PendingChanges(database);
+        filled.clear();
         stale = record().staleRows().orElse(StaleRows.NONE);
         wholeStale = stale;
     }
@@ -397,7 +515,9 @@ public final class Sink implements AutoCloseable {
         Map<String, Catalog.Writable> live = database.recentCatalog().tables();
         if (Thread.currentThread().isInterrupted()
                 || register.version(name()) > entry.version()
-                || !targets.values().stream().allMatch(target -> target.table().equals(live.get(target.name())))) {
+                || !targets.values().stream()
+                        .allMatch(target -> live.containsKey(target.name())
+                                && target.isOf(live.get(target.name()), asWritten(live.get(target.name()))))) {
             throw Halt.superseded();
         }
         if (state != State.STREAMING || shown == State.STREAMING || isStreamReadable()) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -175,9 +176,7 @@ public record SourceRecord(
 
     /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
     private Map<Integer, String> bySlot(Collection<String> known, Catalog.Writable table) {
-        List<String> columns = List.copyOf(table.namesByFirstSlot().values());
-        Map<Integer, String> now = Target.originNames(
-                table, new ColumnMatcher(spec, table.definition().name(), columns));
+        Map<Integer, String> now = originNames(table);
         Iterator<String> gone = known.stream()
                 .filter(name -> !now.containsValue(name) && !TableDefinition.isRowId(name))
                 .iterator();
@@ -188,6 +187,18 @@ public record SourceRecord(
             }
         });
         return names;
+    }
+
+    private Map<Integer, String> originNames(Catalog.Writable table) {
+        List<String> columns = List.copyOf(table.namesByFirstSlot().values());
+        return Target.originNames(
+                table, new ColumnMatcher(spec, table.definition().name(), columns));
+    }
+
+    /** Whether it has followed this table, but not all the columns of this definition that it is to. */
+    public boolean lacksColumnsOf(Catalog.Writable table) {
+        Map<Integer, String> known = columnNames.get(table.store().id().number());
+        return known != null && !known.keySet().containsAll(originNames(table).keySet());
     }
 
     InexactColumns inexactColumnsOf(Catalog.Writable table) {
@@ -203,13 +214,21 @@ public record SourceRecord(
     }
 
     SourceRecord advance(
-            Object next, long moreChanges, long moreRejected, Collection<Target> targets, StaleRows stale) {
+            Object next,
+            long moreChanges,
+            long moreRejected,
+            Collection<Target> targets,
+            Predicate<Target> isUnfilled,
+            StaleRows stale) {
         var draft = new RecordDraft(this);
         draft.position = Optional.of(Json.write(next));
         draft.wasReset = false;
         draft.changes += moreChanges;
         draft.rejected += moreRejected;
-        draft.columnNames = targets.stream().collect(Collectors.toMap(Target::id, Target::originNames));
+        draft.columnNames = targets.stream()
+                .collect(Collectors.toMap(
+                        Target::id,
+                        target -> isUnfilled.test(target) ? target.originNamesInSight() : target.originNames()));
         draft.staleRows = Optional.of(stale).filter(_ -> !stale.keys().isEmpty());
         draft.positionBeforeReset = Optional.empty();
         draft.inexactColumns =

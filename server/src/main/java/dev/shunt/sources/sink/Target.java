@@ -5,23 +5,30 @@ import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.expression.Expression;
 import dev.shunt.session.write.RowEncoder;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A table that a source writes. Rows are in the order of its columns. What does not fit is {@link Unreadable}. */
 public final class Target {
     private final Catalog.Writable table;
+    /** The same, unless a migration is adding columns to it. */
+    private final Catalog.Writable live;
+
     private final ColumnMatcher matcher;
     private final RowEncoder encoder;
     private final Object[] defaults;
@@ -31,19 +38,20 @@ public final class Target {
     private final Map<String, Integer> assumedScales = new TreeMap<>();
 
     public Target(Catalog.Writable table) {
-        this(table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
+        this(table, table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
     }
 
     public Target(Catalog.Writable table, SourceSpec spec) {
-        this(table, spec, InexactColumns.NONE);
+        this(table, table, spec, InexactColumns.NONE);
     }
 
     /** It forgets the columns that were {@link #widenedSince}, as the reader brings their values again. */
-    Target(Catalog.Writable table, SourceSpec spec, InexactColumns before) {
-        this(table, ColumnMatcher.of(spec, table.definition()), before);
+    Target(Catalog.Writable table, Catalog.Writable live, SourceSpec spec, InexactColumns before) {
+        this(table, live, ColumnMatcher.of(spec, table.definition()), before);
     }
 
-    private Target(Catalog.Writable table, ColumnMatcher matcher, InexactColumns before) {
+    private Target(Catalog.Writable table, Catalog.Writable live, ColumnMatcher matcher, InexactColumns before) {
+        this.live = live;
         this.table = table;
         this.matcher = matcher;
         encoder = new RowEncoder(table);
@@ -90,6 +98,22 @@ public final class Target {
     /** By the slot that each began in, what the declaration calls the columns at the origin. Local ones are left out. */
     Map<Integer, String> originNames() {
         return originNames(table, matcher);
+    }
+
+    Map<Integer, String> originNamesInSight() {
+        return originNames(live, matcher);
+    }
+
+    /** Those that a migration is adding, and that no reader sees yet. */
+    public List<Integer> hiddenColumns() {
+        return IntStream.range(
+                        live.definition().declaredWidth(), table.definition().declaredWidth())
+                .boxed()
+                .toList();
+    }
+
+    public List<Integer> hiddenSlots() {
+        return hiddenColumns().stream().map(table.slots()::get).toList();
     }
 
     static Map<Integer, String> originNames(Catalog.Writable table, ColumnMatcher matcher) {
@@ -225,6 +249,15 @@ public final class Target {
         return table;
     }
 
+    boolean isOf(Catalog.Writable nowLive, Catalog.Writable nowWritten) {
+        return live.equals(nowLive) && table.equals(nowWritten);
+    }
+
+    /** For a row that the table has. */
+    RowChange encode(Object[] row) {
+        return encoder.restored(row);
+    }
+
     Object[] rowOf(RowChange upsert) {
         Object[] slots = RowCodec.decode(upsert.row());
         return table.slots().stream().map(slot -> slots[slot]).toArray();
@@ -239,10 +272,21 @@ public final class Target {
     }
 
     private RowCursor scan(Snapshot snapshot, List<Object> key) {
-        if (!table.equals(snapshot.catalog().tables().get(name()))) {
+        if (!live.equals(snapshot.catalog().tables().get(name()))) {
             throw Halt.superseded();
         }
-        return snapshot.scan(snapshot.catalog().relations().get(name()).flows().getFirst(), key);
+        Flow flow = snapshot.catalog().relations().get(name()).flows().getFirst();
+        if (hiddenColumns().isEmpty()) {
+            return snapshot.scan(flow, key);
+        }
+        var columns = new ArrayList<>(flow.columns());
+        for (int column : hiddenColumns()) {
+            columns.add(
+                    column,
+                    new Expression.Column(
+                            table.slots().get(column), columns().get(column).type()));
+        }
+        return snapshot.scanAs(table.store(), new Flow(flow.source(), flow.filter(), columns, flow.copies()), key);
     }
 
     private static RowChange checked(RowChange change) {

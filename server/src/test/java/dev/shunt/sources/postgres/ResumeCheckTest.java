@@ -8,7 +8,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ResumeCheckTest {
-    private static final Copy WHOLE = new Copy(1, List.of("id"), Optional.of(200L), Coverage.NONE, Optional.empty());
+    private static final Copy WHOLE =
+            new Copy(1, List.of("id"), Optional.of(200L), Coverage.NONE, Optional.empty(), Optional.empty());
 
     /** A server does not save its slots at once. The transactions that it then sends again would be taken for another history. */
     @Test

@@ -62,7 +62,7 @@ class SinkTest {
                     return method.invoke(database, arguments);
                 });
 
-        new Sink(recovering, register, register.read("feed"), _ -> {}).claim();
+        new Sink(recovering, register, register.read("feed"), List::of, _ -> {}).claim();
     }
 
     @Test
@@ -143,17 +143,17 @@ class SinkTest {
     private Sink restoreInto(String table, int formerId) {
         var other = new FakeDatabase("CREATE TABLE before (id INT PRIMARY KEY);");
         other.define(table);
-        new Sources(other, other::sourceOffsets, other::recentCatalog)
+        new Sources(other, other::sourceOffsets, other::recentCatalog, List::of)
                 .restore(new Backup.RestoreSources(
                         Map.of("feed", database.sourceOffsets().getFirst().text()),
                         Map.of("counts", formerId),
                         new Backup.Slots(Map.of())));
         var restored = new Register(other, other::sourceOffsets);
-        return new Sink(other, restored, restored.read("feed"), _ -> {});
+        return new Sink(other, restored, restored.read("feed"), List::of, _ -> {});
     }
 
     private Sink claim(Register.Entry entry) {
-        var sink = new Sink(database, register, entry, _ -> {});
+        var sink = new Sink(database, register, entry, List::of, _ -> {});
         sink.claim();
         return sink;
     }

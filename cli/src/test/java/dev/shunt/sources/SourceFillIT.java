@@ -1,0 +1,195 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import dev.shunt.testing.Repeater;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A PostgreSQL source gains columns and tables while its stream goes on. */
+class SourceFillIT {
+    private static final int ROWS = 60_000;
+    private static final String LARGE = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 150) i)";
+    private static final String GRAPH = """
+            CREATE TABLE orders (id INT PRIMARY KEY, n INT%s);
+            CREATE TABLE ticks (id INT PRIMARY KEY);
+            """;
+    private static final String NEW_COLUMNS = ", price INT, body TEXT";
+    private static final String CHECKSUM =
+            "SELECT count(*), sum(n), sum(id::bigint * price), sum(id::bigint * length(body)) FROM orders";
+
+    @TempDir
+    private static Path folder;
+
+    private static SourceRig rig;
+    private Upstream origin;
+
+    @BeforeAll
+    static void start() {
+        rig = new SourceRig(LocalCluster.start(folder, 1));
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    @BeforeEach
+    void createOrigin() throws SQLException {
+        origin = new Upstream();
+        origin.execute(GRAPH.formatted(NEW_COLUMNS) + """
+                INSERT INTO orders SELECT id, 0, id, CASE WHEN id %% 1000 = 0 THEN %s || repeat('x', id / 1000) END
+                FROM generate_series(1, %d) id""".formatted(LARGE, ROWS));
+        rig.cluster.apply(GRAPH.formatted(""), "--allow-data-loss");
+    }
+
+    @AfterEach
+    void forget() throws SQLException {
+        rig.forgetAll();
+        rig.cluster.apply("CREATE TABLE other (id INT);", "--allow-data-loss", "--allow-mass-drop");
+        origin.close();
+    }
+
+    @Test
+    void columnsAreEstimatedAndGoLiveFullWhileTheStreamGoesOn() throws Exception {
+        String wider = GRAPH.formatted(NEW_COLUMNS) + "CREATE VIEW takings AS SELECT sum(price) AS total FROM orders;";
+        follow("orders", "ticks");
+        assertThat(run("plan", wider).out()).contains("orders  backfill", "source shop");
+        assertThat(run("apply", wider, "--yes", "--window", "20s").err()).contains("the window is 20.0 s");
+
+        try (Connection writer = origin.connect();
+                var _ = new Repeater(_ -> changeALargeRow(writer))) {
+            CompletableFuture<LocalCluster.Result> applied;
+            try (var _ = lockOrders()) {
+                applied = CompletableFuture.supplyAsync(() -> run("apply", wider, "--yes"));
+                requireTheStreamToGoOn(State.STREAMING);
+                assertThatThrownBy(() -> rig.query("SELECT price FROM orders")).hasMessageContaining("does not exist");
+            }
+            assertThat(applied.get().exit()).as("%s", applied.get()).isZero();
+            try (Connection reader = rig.cluster.connect(0)) {
+                assertThat(Postgres.query(
+                                reader, "SELECT total, count(price), count(body) FROM takings, orders GROUP BY total"))
+                        .isEqualTo(origin.query("SELECT sum(price), count(price), count(body) FROM orders"));
+            }
+        }
+        rig.awaitSame(origin, CHECKSUM);
+    }
+
+    @Test
+    void soDoesATable() throws Exception {
+        rig.cluster.apply(GRAPH.formatted(NEW_COLUMNS));
+        follow("ticks");
+        try (Connection writer = origin.connect();
+                var _ = new Repeater(_ -> changeALargeRow(writer))) {
+            try (var _ = lockOrders()) {
+                rig.declare(Map.of("shop", origin.source(Optional.empty(), "orders", "ticks")));
+                requireTheStreamToGoOn(State.COPYING);
+            }
+            rig.await("shop", State.STREAMING, "");
+            assertThat(rig.query("SELECT count(*), count(body) FROM orders"))
+                    .containsExactly(List.of("" + ROWS, "" + ROWS / 1000));
+        }
+        rig.awaitSame(origin, CHECKSUM);
+    }
+
+    @Test
+    void aFillWritesNoRowTwiceThoughItsNodeIsKilled() throws Exception {
+        int rows = 5 * ROWS;
+        origin.execute("INSERT INTO orders SELECT id, 0, id FROM generate_series(%d, %d) id".formatted(ROWS + 1, rows));
+        follow("orders", "ticks");
+        var applied = CompletableFuture.supplyAsync(() -> run("apply", GRAPH.formatted(NEW_COLUMNS), "--yes"));
+        eventually(() -> assertThat(rig.status("shop").changes()).isGreaterThan(rows));
+        try (var _ = lockOrders()) {
+            assertThat(rig.status("shop").changes()).isLessThan(2 * rows);
+            rig.cluster.signal("KILL", 0);
+        }
+        rig.cluster.up();
+        assertThat(applied.get().exit()).as("%s", applied.get()).isZero();
+        assertThat(rig.query(CHECKSUM)).isEqualTo(origin.query(CHECKSUM));
+        assertThat(rig.status("shop").changes()).isEqualTo(2 * rows);
+    }
+
+    @Test
+    void aValueThatDoesNotFitRollsItBackAndNoLaterColumnShowsWhatWasFilled() {
+        follow("orders", "ticks");
+        LocalCluster.Result failed = run("apply", GRAPH.formatted(", price SMALLINT"), "--yes");
+        assertThat(failed.exit()).isNotZero();
+        assertThat(failed.out() + failed.err()).contains("rolled back", "column price");
+        origin.execute("UPDATE orders SET n = 1 WHERE id = " + ROWS);
+        rig.awaitRows("SELECT sum(n) FROM orders", "1");
+        assertThat(rig.status("shop").changes()).isGreaterThan(ROWS + 1);
+
+        rig.forgetAll();
+        rig.cluster.apply(GRAPH.formatted(", note TEXT DEFAULT 'none'")
+                + "CREATE VIEW notes AS SELECT note, count(*) AS n FROM orders GROUP BY note;");
+        rig.awaitRows("TABLE notes", "none " + ROWS);
+    }
+
+    @Test
+    void aResetWritesOnlyTheRowsThatDiffer() {
+        follow("orders", "ticks");
+        origin.execute("""
+                ALTER PUBLICATION everything SET (publish = 'truncate');
+                DELETE FROM orders WHERE id = 1; UPDATE orders SET n = 1 WHERE id = 2; INSERT INTO orders VALUES (0, 5);
+                ALTER PUBLICATION everything SET (publish = 'insert, update, delete, truncate')""");
+        rig.await("shop", State.STOPPED, "reset-source");
+
+        rig.admin.resetSource("shop");
+
+        rig.awaitSame(origin, "SELECT count(*), sum(id), sum(n) FROM orders");
+        assertThat(rig.status("shop").changes()).isEqualTo(3);
+    }
+
+    private void follow(String... tables) {
+        rig.declare(Map.of("shop", origin.source(Optional.empty(), tables)));
+        rig.await("shop", State.STREAMING, "");
+    }
+
+    private void requireTheStreamToGoOn(State state) {
+        rig.await("shop", state, "0 rows of orders filled");
+        origin.execute("INSERT INTO ticks VALUES (1)");
+        rig.awaitRows("TABLE ticks", "1");
+    }
+
+    private Connection lockOrders() throws SQLException {
+        Connection holder = origin.connect();
+        Postgres.execute(holder, "BEGIN; LOCK orders");
+        return holder;
+    }
+
+    /** The server sends neither change with the large value. The second takes a row past the fill, in either direction. */
+    private static void changeALargeRow(Connection writer) throws SQLException, InterruptedException {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        Postgres.execute(
+                writer,
+                "UPDATE orders SET %s WHERE id IN (%2$d, -%2$d)"
+                        .formatted(
+                                random.nextInt(4) > 0 ? "n = n + 1" : "id = -id",
+                                1000 * random.nextInt(1, ROWS / 1000)));
+        Thread.sleep(30);
+    }
+
+    private static LocalCluster.Result run(String command, String graph, String... flags) {
+        return rig.cluster.shunt(
+                Stream.concat(Stream.of(command, rig.cluster.graph(graph).toString()), Stream.of(flags))
+                        .toArray(String[]::new));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.shunt.estimate;
+
+import dev.shunt.change.Estimate;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.topology.ClusterShape;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What it takes a source to write every row of a table again, with new columns. See journal/filling-a-sources-column.md. */
+public final class SourceFillCost {
+    /** Between PostgreSQL's rate and Kafka's. */
+    private static final double ROWS_PER_SECOND = 180_000;
+
+    private static final double BYTES_PER_SECOND = 20 << 20;
+    /** The source starts again, and waits for its stream. */
+    private static final double FIXED_SECONDS = 2;
+    /** Neither the origin's speed nor the new values' size is known here. */
+    private static final double DOUBT = 4;
+
+    private static final double FAILOVER_SECONDS = 20;
+    private static final long MEMORY_BYTES = 32 << 20;
+
+    private SourceFillCost() {}
+
+    /** The forecast of the rest of the migration, with this table's fill. Nothing is learnt from such a one. */
+    public static Forecast addedTo(Forecast rest, Catalog.Writable table, Observations observed) {
+        List<SampledRows> samples = observed.samples().get(table.store().id());
+        long rows = Math.round(samples.stream().mapToDouble(SampledRows::rows).sum());
+        double bytes = samples.stream().mapToDouble(SampledRows::bytes).sum();
+        double seconds = FIXED_SECONDS + rows / ROWS_PER_SECOND + bytes / BYTES_PER_SECOND;
+        ClusterShape shape = observed.shape();
+        long disk = (long) (bytes * shape.replicaCount() / shape.nodes().size());
+        var own = new Estimate.Table(
+                table.definition().name(),
+                rows,
+                rows,
+                seconds,
+                DOUBT * seconds + FAILOVER_SECONDS,
+                // A Kafka source also keeps all the keys and new values on the coordinator's node.
+                (long) (DOUBT * disk + bytes),
+                MEMORY_BYTES,
+                0,
+                0);
+        return new Forecast(
+                sum(rest.estimate(), own),
+                rest.pacing(),
+                rest.upkeepShare(),
+                rest.leastUpkeepShare(),
+                rest.leastLoadAfter(),
+                rest.peakBytes() + disk,
+                rest.secondsBack());
+    }
+
+    private static Estimate sum(Estimate rest, Estimate.Table fill) {
+        return new Estimate(
+                rest.seconds() + fill.seconds(),
+                rest.upperSeconds() + fill.upperSeconds(),
+                rest.rowsRead() + fill.rowsRead(),
+                rest.rowsWritten() + fill.rowsWritten(),
+                rest.diskBytes() + fill.diskBytes(),
+                rest.memoryBytes() + fill.memoryBytes(),
+                rest.upkeep(),
+                Estimate.Basis.NONE,
+                Stream.concat(Stream.of(fill), rest.tables().stream()).toList());
+    }
+}

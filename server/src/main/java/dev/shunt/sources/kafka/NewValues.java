@@ -1,0 +1,153 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.database.ScratchMap;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.UnfilledRows;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.RowCodec;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** By key, what a topic's records so far say of its table's hidden columns. It stops the run at a row for which they do not. */
+final class NewValues implements UnfilledRows, AutoCloseable {
+    private static final byte[] UNKNOWN = {};
+    private static final byte[] WRITTEN = RowCodec.encode(new Object[0]);
+
+    private final Target target;
+    private final List<Integer> columns;
+    private final ScratchMap values;
+    private final AbsentFields absent;
+    private final RecordDecoder decoder;
+    private final RowIds rowIds;
+    private final boolean isCompacted;
+    /** Present if the source follows Debezium's origin. */
+    private final Optional<SnapshotReport.Span> snapshot;
+
+    private final Map<Integer, Repeats> repeats = new HashMap<>();
+
+    NewValues(SourceSpec.Kafka spec, Target target, Offsets position, boolean isCompacted, ScratchMap scratch) {
+        this.target = target;
+        this.isCompacted = isCompacted;
+        Offsets.Topic topic = position.tables().get(target.id());
+        columns = target.hiddenColumns();
+        values = scratch;
+        absent = new AbsentFields(target, topic.name(), true, !spec.followsOnlyTopics());
+        decoder = new RecordDecoder(spec, target, absent, false);
+        rowIds = new RowIds(topic.name(), topic.id());
+        snapshot = position.origin().flatMap(origin -> origin.snapshots().complete());
+    }
+
+    /** Deletions do not matter, as only the rows that the table has are filled. */
+    void take(ConsumerRecord<byte[], byte[]> record) {
+        try {
+            if (record.value() != null
+                    && valueOf(record)
+                                    .map(value -> decoder.decode(record.key(), value))
+                                    .orElse(null)
+                            instanceof Effect.Upsert upsert) {
+                byte[] key = keyOf(record, upsert.row());
+                values.put(key, encode(record, upsert, key));
+            }
+        } catch (Unreadable _) {
+            doubt(record);
+        }
+    }
+
+    /** For when it has taken all the records that the table has. */
+    void endReading() {
+        absent.endReading();
+    }
+
+    @Override
+    public void forget(RowChange change) {
+        values.put(change.key(), WRITTEN);
+    }
+
+    @Override
+    public Object[] complete(Object[] row) {
+        byte[] known = values.get(target.delete(row).key());
+        if (known == null || known.length == 0) {
+            throw Halt.stopped("the topic does not tell the new columns of every row of " + target.name());
+        }
+        Object[] completed = row.clone();
+        Object[] found = RowCodec.decode(known);
+        for (int at = 0; at < found.length; at++) {
+            completed[columns.get(at)] = found[at];
+        }
+        return completed;
+    }
+
+    @Override
+    public void close() {
+        values.close();
+    }
+
+    /** Empty if a snapshot has replaced it, or it has been sent before. */
+    private Optional<Document> valueOf(ConsumerRecord<byte[], byte[]> record) {
+        if (snapshot.isEmpty()) {
+            return Optional.of(decoder.parse(record.value()));
+        }
+        Change change = Change.of(record, decoder);
+        if (change.sentMillis() < snapshot.get().sentMillis() && !snapshot.get().holds(change)) {
+            return Optional.empty();
+        } else if (change.kind() instanceof Change.Logged logged) {
+            Repeats seen = repeats.computeIfAbsent(
+                    record.partition(), _ -> new Repeats(Repeats.Mark.NONE, !target.hasRowId()));
+            if (seen.isOne(change, logged)) {
+                if (isCompacted) {
+                    // Its first copy may be gone.
+                    doubt(record);
+                }
+                return Optional.empty();
+            }
+            seen.add(change, logged);
+        }
+        return Optional.of(change.value());
+    }
+
+    private byte[] encode(ConsumerRecord<?, ?> record, Effect.Upsert upsert, byte[] key) {
+        Object[] own = columns.stream().map(column -> upsert.row()[column]).toArray();
+        if (Collections.disjoint(columns, upsert.unchanged())
+                && Collections.disjoint(columns, upsert.nullOrUnchanged())) {
+            return RowCodec.encode(own);
+        }
+        byte[] last = isCompacted || RowWriter.changesKey(record) ? null : values.get(key);
+        if (last == null || Arrays.equals(last, UNKNOWN)) {
+            return UNKNOWN;
+        }
+        Object[] before = RowCodec.decode(last);
+        for (int at = 0; at < own.length; at++) {
+            if (upsert.nullOrUnchanged().contains(columns.get(at)) && before[at] != null) {
+                return UNKNOWN;
+            }
+            own[at] = upsert.unchanged().contains(columns.get(at)) ? before[at] : own[at];
+        }
+        return RowCodec.encode(own);
+    }
+
+    private void doubt(ConsumerRecord<byte[], byte[]> record) {
+        try {
+            if (!target.hasRowId()) {
+                values.put(keyOf(record, decoder.keyOfRejected(record.key(), record.value())), UNKNOWN);
+            }
+        } catch (Unreadable _) {
+            // No row has a key that is unreadable.
+        }
+    }
+
+    private byte[] keyOf(ConsumerRecord<?, ?> record, Object[] row) {
+        if (target.hasRowId()) {
+            row[row.length - 1] = rowIds.of(record.partition(), record.offset());
+        }
+        return target.delete(row).key();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.RowCursor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Fills a table's hidden columns between the commits of its stream. It first reads the topic from its beginning until it stands just
+ * where the table does. It then goes through the rows that the table had there, and writes those whose values differ, unless the stream
+ * has written them since. It never alters a column that is in sight.
+ */
+final class TopicFill implements AutoCloseable {
+    private static final Duration STEP = Duration.ofMillis(400);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private final Sink sink;
+    private final Target target;
+    private final Consumer<byte[], byte[]> consumer;
+    private final NewValues values;
+    private Optional<RowCursor> rows = Optional.empty();
+    private long alignedAtMillis;
+    private boolean hasWrittenAll;
+    private long count;
+
+    TopicFill(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin, Target target, Offsets position) {
+        this.sink = sink;
+        this.target = target;
+        Offsets.Topic topic = position.tables().get(target.id());
+        boolean isCompacted =
+                !topic.next().isEmpty() && admin.cleanupOf(topic.name()).compacts();
+        consumer = Consumers.open(spec, sink.name() + "-fill");
+        values = new NewValues(spec, target, position, isCompacted, sink.scratchMap());
+    }
+
+    String describe() {
+        return String.format(
+                Locale.ROOT,
+                rows.isEmpty() ? "; %,d records of %s read again" : "; %,d rows of %s filled",
+                count,
+                target.name());
+    }
+
+    /** The sink has nothing beyond this position, which it has committed. */
+    void step(Offsets position) {
+        long until = System.nanoTime() + STEP.toNanos();
+        if (rows.isPresent()) {
+            write(rows.get(), until, position);
+        } else if (readUpTo(position.tables().get(target.id()), until)) {
+            values.endReading();
+            rows = Optional.of(sink.scanToFill(target, values));
+            alignedAtMillis = System.currentTimeMillis();
+            count = 0;
+        }
+    }
+
+    private void write(RowCursor table, long until, Offsets position) {
+        while (!hasWrittenAll && !sink.isDue() && System.nanoTime() - until < 0) {
+            Object[] row = table.next();
+            hasWrittenAll = row == null;
+            if (row != null) {
+                fill(row);
+            }
+        }
+        // Compaction may have taken a row's record in favour of one that the stream had yet to bring.
+        boolean isDone = hasWrittenAll && sink.currentAtMillis() >= alignedAtMillis;
+        if (isDone) {
+            sink.endFill(target);
+        }
+        if (isDone || sink.hasPending()) {
+            sink.commit(position);
+        }
+    }
+
+    private void fill(Object[] row) {
+        try {
+            sink.fill(target.upsert(row), target.upsert(values.complete(row)));
+            count++;
+        } catch (Unreadable why) {
+            throw Halt.stopped(
+                    "a row of %s cannot take its new columns: %s".formatted(target.name(), why.getMessage()));
+        }
+    }
+
+    /** False if the time runs out first. */
+    private boolean readUpTo(Offsets.Topic topic, long until) {
+        var ends = new HashMap<TopicPartition, Long>();
+        topic.next().forEach((number, next) -> ends.put(new TopicPartition(topic.name(), number), next));
+        List<TopicPartition> unread = ends.keySet().stream()
+                .filter(partition -> !consumer.assignment().contains(partition))
+                .toList();
+        if (!unread.isEmpty()) {
+            consumer.assign(ends.keySet());
+            consumer.seekToBeginning(unread);
+        }
+        while (System.nanoTime() - until < 0) {
+            List<TopicPartition> behind = ends.keySet().stream()
+                    .filter(partition -> consumer.position(partition) < ends.get(partition))
+                    .toList();
+            if (behind.isEmpty()) {
+                return topic.landed().isEmpty();
+            }
+            consumer.pause(ends.keySet());
+            consumer.resume(behind);
+            take(consumer.poll(POLL), ends);
+        }
+        return false;
+    }
+
+    private void take(ConsumerRecords<byte[], byte[]> records, Map<TopicPartition, Long> ends) {
+        records.nextOffsets().forEach((partition, next) -> {
+            long end = ends.get(partition);
+            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                if (record.offset() < end) {
+                    values.take(record);
+                    count++;
+                }
+            }
+            if (next.offset() > end) {
+                consumer.seek(partition, end);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        rows.ifPresent(RowCursor::close);
+        values.close();
+        Clients.close(consumer);
+    }
+}

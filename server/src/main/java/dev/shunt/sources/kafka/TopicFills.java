@@ -1,0 +1,57 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+
+/** The tables of one run whose hidden columns are being filled, one after another. */
+final class TopicFills implements AutoCloseable {
+    /** A stream that is further behind gets all the time. */
+    private static final long MOST_LAG_MILLIS = 3_000;
+
+    private final SourceSpec.Kafka spec;
+    private final Sink sink;
+    private final TopicAdmin admin;
+    private final Deque<Target> tables = new ArrayDeque<>();
+    private Optional<TopicFill> current = Optional.empty();
+
+    TopicFills(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin) {
+        this.spec = spec;
+        this.sink = sink;
+        this.admin = admin;
+    }
+
+    /** For a table that has a position. True if all that it lacks is hidden, so that it can go on from there. */
+    boolean takes(Target table) {
+        return sink.beginFill(table) && tables.add(table);
+    }
+
+    boolean isDue() {
+        return !tables.isEmpty() && System.currentTimeMillis() - sink.currentAtMillis() < MOST_LAG_MILLIS;
+    }
+
+    String describe() {
+        return current.map(TopicFill::describe).orElse("");
+    }
+
+    /** See {@link TopicFill#step}. */
+    void step(Offsets position) {
+        if (sink.isFilling(tables.getFirst())) {
+            current = current.or(() -> Optional.of(new TopicFill(spec, sink, admin, tables.getFirst(), position)));
+            current.orElseThrow().step(position);
+        }
+        if (!sink.isFilling(tables.getFirst())) {
+            tables.removeFirst();
+            close();
+        }
+    }
+
+    @Override
+    public void close() {
+        current.ifPresent(TopicFill::close);
+        current = Optional.empty();
+    }
+}
