@@ -1,5 +1,6 @@
 package dev.shunt.replica;
 
+import dev.shunt.loop.LimitedExecutor;
 import dev.shunt.replica.Replication.Receipt;
 import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
@@ -25,11 +26,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -46,11 +50,15 @@ final class Saves {
     private static final long PATIENCE_MILLIS = 30_000;
     private static final long SLOWEST_BYTES_EACH_MILLISECOND = 2_000;
 
+    /** Of one leader, so many wait for the disk or the network together. */
+    private static final int SHARDS_AT_ONCE = 12;
+
     private final Transport transport;
     private final Resources resources;
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
     private final Semaphore writers;
+    private final Executor savers;
     private final Downloader downloader;
 
     /** It has turns of its own, so that a checkpoint does not queue behind a large merge. */
@@ -83,8 +91,19 @@ final class Saves {
         downloader = new Downloader(transport);
         aheadDownloader = new Downloader(transport);
         writers = new Semaphore(threads);
-        transport.serve(STAGE, (from, stage) -> resources.submit(() -> follow(from, stage)));
-        transport.serve(AHEAD, (from, ahead) -> resources.submit(() -> follow(from, ahead)));
+        savers = new LimitedExecutor(resources.executor(), threads + SHARDS_AT_ONCE);
+        serveInTurn(STAGE, (from, stage) -> () -> follow(from, stage));
+        serveInTurn(AHEAD, (from, ahead) -> () -> follow(from, ahead));
+    }
+
+    /** Each leader has turns of its own, so that one which hangs holds up no other. */
+    private <T> void serveInTurn(Endpoint<T, Staged> endpoint, BiFunction<NodeId, T, Callable<Staged>> work) {
+        var turns = new ConcurrentHashMap<NodeId, Executor>();
+        transport.serve(
+                endpoint,
+                (leader, request) -> Resources.submit(
+                        work.apply(leader, request),
+                        turns.computeIfAbsent(leader, _ -> new LimitedExecutor(resources.executor(), SHARDS_AT_ONCE))));
     }
 
     CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded) {
@@ -114,10 +133,8 @@ final class Saves {
         }
         Led state = led.get(shard);
         state.followers = followers;
-        return resources.submit(() -> {
-            Cut.Written written = write(cut);
-            return new ShardReplicas.Save(stageEverywhere(shard, written, followers, state.upcoming), written.runs());
-        });
+        return Resources.submit(() -> stageEverywhere(shard, write(cut), followers, state.upcoming), savers)
+                .thenCompose(staged -> staged);
     }
 
     private Cut.Written write(Cut cut) throws InterruptedException {
@@ -129,7 +146,7 @@ final class Saves {
         }
     }
 
-    private SortedSet<NodeId> stageEverywhere(
+    private CompletableFuture<ShardReplicas.Save> stageEverywhere(
             ShardId shard, Cut.Written written, Followers followers, Set<RunFile> upcoming)
             throws InterruptedException, ExecutionException {
         Manifest manifest = written.manifest();
@@ -152,10 +169,11 @@ final class Saves {
         if (!replica.stage(manifest).get()) {
             throw lost.get();
         }
-        replication.enough().get();
-        SortedSet<NodeId> holders = replication.holders();
-        holders.add(transport.self());
-        return holders;
+        return replication.enough().thenApply(_ -> {
+            SortedSet<NodeId> holders = replication.holders();
+            holders.add(transport.self());
+            return new ShardReplicas.Save(holders, written.runs());
+        });
     }
 
     /** The offer stands until all have answered, as a follower that was not waited for goes on downloading. */

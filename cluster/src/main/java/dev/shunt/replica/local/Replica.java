@@ -261,16 +261,19 @@ public final class Replica {
     }
 
     private synchronized <T> CompletableFuture<T> call(Callable<T> task) {
-        CompletableFuture<T> result = resources.submitAfter(lastTask, () -> {
-            if (closed) {
-                throw new StorageException(folder + " is closed");
-            }
-            if (state != null && !state.isOpen()) {
-                // This reference would keep its runs on the heap.
-                state = null;
-            }
-            return task.call();
-        });
+        CompletableFuture<T> result = Resources.submitAfter(
+                lastTask,
+                () -> {
+                    if (closed) {
+                        throw new StorageException(folder + " is closed");
+                    }
+                    if (state != null && !state.isOpen()) {
+                        // This reference would keep its runs on the heap.
+                        state = null;
+                    }
+                    return task.call();
+                },
+                resources.disk());
         lastTask = result;
         // A caller that cancels its future, or lets it time out, must not start the next task early.
         return result.copy();

@@ -1,5 +1,6 @@
 package dev.shunt.replica.local;
 
+import dev.shunt.loop.LimitedExecutor;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.storage.state.StateResources;
 import java.util.concurrent.Callable;
@@ -7,15 +8,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
-/** What a node's replicas share. Tasks on the executor may block. */
-public record Resources(StateResources states, Scratch scratch, Executor executor) {
+/**
+ * What a node's replicas share.
+ *
+ * @param executor its tasks may block
+ * @param disk its tasks wait only for the disk, and never for each other
+ */
+public record Resources(StateResources states, Scratch scratch, Executor executor, Executor disk) {
+    private static final int MOST_DISK_THREADS = 16;
+
+    public Resources(StateResources states, Scratch scratch, Executor executor) {
+        this(states, scratch, executor, new LimitedExecutor(executor, MOST_DISK_THREADS));
+    }
+
     public <T> CompletableFuture<T> submit(Callable<T> task) {
-        return submitAfter(CompletableFuture.completedFuture(null), task);
+        return submit(task, executor);
+    }
+
+    public static <T> CompletableFuture<T> submit(Callable<T> task, Executor threads) {
+        return submitAfter(CompletableFuture.completedFuture(null), task, threads);
     }
 
     /** Runs a task once another has ended, however it did. If the executor is shut down, the future fails. */
-    <T> CompletableFuture<T> submitAfter(CompletableFuture<?> earlier, Callable<T> task) {
-        return earlier.handleAsync((result, failure) -> call(task), executor);
+    static <T> CompletableFuture<T> submitAfter(CompletableFuture<?> earlier, Callable<T> task, Executor threads) {
+        return earlier.handleAsync((result, failure) -> call(task), threads);
     }
 
     private static <T> T call(Callable<T> task) {
