@@ -12,12 +12,7 @@ import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How soon a thread needs a core when it wakes. An epoch takes every core, and each hop of a read or a write would wait
@@ -58,26 +53,6 @@ public enum Urgency {
             adopt();
             task.run();
         });
-    }
-
-    /**
-     * For bursts of short tasks. A fixed pool would wake its threads one through another, and the one that has slept longest first.
-     * This keeps to as few as it can, whose caches are warm, and the thread that ends one burst goes on with the next.
-     */
-    public ExecutorService poolForBursts(String namePrefix, int threads) {
-        var started = new AtomicInteger();
-        ForkJoinPool.ForkJoinWorkerThreadFactory factory = pool -> {
-            var thread = new ForkJoinWorkerThread(pool) {
-                @Override
-                protected void onStart() {
-                    adopt();
-                }
-            };
-            thread.setName(namePrefix + started.getAndIncrement());
-            return thread;
-        };
-        return new ForkJoinPool(
-                threads, factory, null, true, threads, threads, 0, _ -> true, Integer.MAX_VALUE, TimeUnit.SECONDS);
     }
 
     /** For the calling thread, and those that it starts from now on. A refusal costs only latency, and is ignored. */

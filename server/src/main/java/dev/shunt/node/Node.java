@@ -18,6 +18,7 @@ import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
 import dev.shunt.log.Work;
 import dev.shunt.log.disk.LogDisk;
+import dev.shunt.loop.BurstPool;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;
@@ -100,7 +101,7 @@ public final class Node {
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
-        ExecutorService compute = Urgency.BULK.poolForBursts("shard-", cores);
+        var compute = new BurstPool(cores, Urgency.BULK.daemons("shard-"));
 
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());

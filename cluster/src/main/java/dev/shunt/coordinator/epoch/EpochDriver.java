@@ -222,14 +222,14 @@ final class EpochDriver {
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
-                || ((term.loop()
-                                                .since(writesTakenAt)
-                                                .compareTo(EpochInterval.of(
-                                                        term.ledger().rowsAfter(point), pace.plainEpoch()))
-                                        >= 0
-                                || areLoadsDue())
+                || ((hasGatheredEnough() || areLoadsDue())
                         && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
                 || term.ledger().unpublishedRows() >= pace.epochRows();
+    }
+
+    private boolean hasGatheredEnough() {
+        Duration interval = EpochInterval.of(term.ledger().rowsAfter(point), pace.plainEpoch());
+        return term.loop().since(writesTakenAt).compareTo(interval) >= 0;
     }
 
     private boolean areLoadsDue() {
