@@ -167,7 +167,10 @@ class FormatsTest {
                 Stream.concat(
                         endpoints.stream()
                                 .flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                        Stream.of("protocol.VersionLayout$Edits", "transport.Failure")
+                        Stream.of(
+                                        "protocol.VersionLayout$Edits",
+                                        "protocol.EncodedFlow$FlowOverStores",
+                                        "transport.Failure")
                                 .map(FormatsTest::named)));
         lines.removeAll(onDisk(level));
         endpoints.forEach(endpoint -> lines.add("%s takes %s, gives %s"

@@ -7,12 +7,12 @@ import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.EncodedFlow;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
@@ -148,28 +148,22 @@ final class ClusterSnapshot implements Snapshot {
         return Optional.of(open(flow, keyPrefix, Optional.of(work), this::store));
     }
 
-    /** A node goes through the shards of one request in turn, so long work with few results gets a request for each. */
     private RowCursor open(
             Flow flow, List<Object> keyPrefix, Optional<ShardWork> work, Function<StoreId, Store> shapes) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
-        Flow read = flow.over(frontier::readFrom);
-        Dataflow stores = frontier.storesReadBy(flow, shapes);
+        EncodedFlow read = EncodedFlow.of(flow.over(frontier::readFrom), frontier.storesReadBy(flow, shapes));
+        boolean mayTakeLong = work.filter(asked -> mayTakeLong(flow, asked)).isPresent();
         long ticket = ThreadLocalRandom.current().nextLong();
-        boolean sideBySide = work.filter(asked -> mayTakeLong(flow, asked)).isPresent();
+
         List<RemoteScan.Request> requests = shardsOf(flow.source(), keyPrefix)
                 .filter(isRead)
                 .mapToObj(ShardId::new)
-                .collect(Collectors.groupingBy(
-                        shard -> sideBySide
-                                ? shard.number()
-                                : leaders.get(shard.number()).number(),
-                        TreeMap::new,
-                        Collectors.toList()))
+                .collect(Collectors.groupingBy(shard -> leaders.get(shard.number()), TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
                 .map(shards -> new RemoteScan.Request(
                         leaders.get(shards.getFirst().number()),
-                        new ToWorker.OpenScan(publication.epoch(), shards, read, stores, prefix, work, ticket)))
+                        new ToWorker.OpenScan(publication.epoch(), shards, read, prefix, work, mayTakeLong, ticket)))
                 .toList();
         return new RemoteScan(transport, requests, ticket, pins::isRelieved, scanned::add);
     }

@@ -13,7 +13,9 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
@@ -33,6 +35,7 @@ final class RemoteScan implements RowCursor {
     private final LongConsumer scanned;
     private final Predicate<NodeId> isRelieved;
     private final Deque<Pending> pending = new ArrayDeque<>();
+    private final Map<NodeId, ToWorker.OpenScan> asked = new HashMap<>();
     private ByteReader rows;
     private int rowsLeft;
     private long heldBytes;
@@ -47,8 +50,10 @@ final class RemoteScan implements RowCursor {
         this.isRelieved = isRelieved;
         this.transport = transport;
         this.ticket = ticket;
-        requests.forEach(
-                request -> expect(request.node, transport.call(request.node, ToWorker.OPEN_SCAN, request.scan)));
+        for (Request request : requests) {
+            asked.put(request.node, request.scan);
+            open(request.node, request.scan);
+        }
     }
 
     /** For a scan that the caller has opened on one node. */
@@ -72,6 +77,9 @@ final class RemoteScan implements RowCursor {
             Page page = await(pending.getFirst());
             NodeId node = pending.removeFirst().node;
             heldBytes = bytesOf(page);
+            if (page.declined()) {
+                asked.get(node).byShard().forEach(scan -> open(node, scan));
+            }
             page.more().ifPresent(scan -> expect(node, transport.call(node, ToWorker.NEXT_PAGE, scan)));
             rows = new ByteReader(page.rows());
             rowsLeft = page.count();
@@ -94,6 +102,10 @@ final class RemoteScan implements RowCursor {
             }));
         }
         pending.clear();
+    }
+
+    private void open(NodeId node, ToWorker.OpenScan scan) {
+        expect(node, transport.call(node, ToWorker.OPEN_SCAN, scan));
     }
 
     private void expect(NodeId node, CompletableFuture<Page> page) {

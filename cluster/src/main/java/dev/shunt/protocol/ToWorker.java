@@ -4,7 +4,6 @@ import dev.shunt.database.ChangePosition;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.AddedState;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -245,16 +244,24 @@ public interface ToWorker {
 
     record Exchange(long generation, byte[] message) {}
 
-    /** {@code keyPrefix} is a row from {@code RowCodec}. */
-    /** {@code stores} are as the reader's version has them, which may be newer than the dataflow that the epoch ran. */
+    /**
+     * @param keyPrefix a row from {@code RowCodec}
+     * @param mayTakeLong whether the work may read many rows for few results
+     */
     record OpenScan(
             EpochId epoch,
             List<ShardId> shards,
-            Flow flow,
-            Dataflow stores,
+            EncodedFlow flow,
             byte[] keyPrefix,
             Optional<ShardWork> work,
-            long ticket) {}
+            boolean mayTakeLong,
+            long ticket) {
+        public List<OpenScan> byShard() {
+            return shards.stream()
+                    .map(shard -> new OpenScan(epoch, List.of(shard), flow, keyPrefix, work, mayTakeLong, ticket))
+                    .toList();
+        }
+    }
 
     /** Without {@code first} it asks for the view's rows. */
     record ReadChangelog(
@@ -268,6 +275,11 @@ public interface ToWorker {
 
     record ScanId(EpochId epoch, long number) {}
 
-    /** {@code more} is absent on the last page, which closes the scan. */
-    record Page(byte[] rows, int count, long scanned, Optional<ScanId> more) {}
+    /**
+     * @param more absent on the last page, which closes the scan
+     * @param declined whether the scan is better done by a request for each shard. Nothing has been read then
+     */
+    record Page(byte[] rows, int count, long scanned, Optional<ScanId> more, boolean declined) {
+        public static final Page DECLINED = new Page(new byte[0], 0, 0, Optional.empty(), true);
+    }
 }

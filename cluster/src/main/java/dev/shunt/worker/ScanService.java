@@ -1,11 +1,13 @@
 package dev.shunt.worker;
 
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.ScannedRows;
 import dev.shunt.engine.changelog.ChangelogScan;
 import dev.shunt.engine.changelog.MergedChanges;
 import dev.shunt.engine.changelog.ShardChangelog;
+import dev.shunt.protocol.EncodedFlow;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
@@ -13,6 +15,8 @@ import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker.ScanId;
 import dev.shunt.query.ShardQuery;
 import dev.shunt.storage.StorageException;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCodec;
@@ -39,8 +43,12 @@ final class ScanService {
     /** A cancel can overtake the request that it is meant for, but not by many others. */
     private static final int CANCELS_KEPT = 4096;
 
+    /** Reading them takes about as long as the further requests would. */
+    private static final int MOST_ROWS_IN_TURN = 8 << 10;
+
     private final EpochStates epochs;
     private final Executor threads;
+    private final EncodedFlow.FlowDecoder flows = new EncodedFlow.FlowDecoder();
     private final Map<ShardScan, EpochId> working = new HashMap<>();
     private final SequencedSet<Long> cancelledTickets = new LinkedHashSet<>();
 
@@ -51,8 +59,7 @@ final class ScanService {
 
     void serve(Transport transport) {
         transport.serve(
-                ToWorker.OPEN_SCAN,
-                (_, request) -> CompletableFuture.supplyAsync(() -> page(request.epoch(), open(request)), threads));
+                ToWorker.OPEN_SCAN, (_, request) -> CompletableFuture.supplyAsync(() -> firstPage(request), threads));
         transport.serve(
                 ToWorker.OPEN_CHANGELOG,
                 (_, request) ->
@@ -99,10 +106,31 @@ final class ScanService {
         working.remove(scan);
     }
 
-    private ShardScan open(OpenScan request) {
+    private Page firstPage(OpenScan request) {
         EpochState state = epochs.get(request.epoch());
+        EncodedFlow.FlowOverStores read = flows.decode(request.flow());
+        return isBetterSideBySide(request, read.flow().source(), state)
+                ? Page.DECLINED
+                : page(request.epoch(), open(request, read, state));
+    }
+
+    /** One request goes through its shards in turn. That suits a short scan, and one whose rows all go to the gateway. */
+    private static boolean isBetterSideBySide(OpenScan request, Source source, EpochState state) {
+        if (request.shards().size() == 1 || !request.mayTakeLong()) {
+            return false;
+        }
+        long rows = source.stores()
+                .limit(1)
+                .flatMap(store -> request.shards().stream()
+                        .flatMap(shard -> state.of(shard).traces(Space.of(store)).values().stream()))
+                .mapToLong(Trace::storedRows)
+                .sum();
+        return rows > MOST_ROWS_IN_TURN || source instanceof Source.Joined;
+    }
+
+    private ShardScan open(OpenScan request, EncodedFlow.FlowOverStores read, EpochState state) {
         List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
-        Map<StoreId, Store> stores = request.stores().storesById();
+        Map<StoreId, Store> stores = read.stores().storesById();
         var scanned = new ScannedRows();
         return new ShardScan(
                 request.ticket(),
@@ -110,13 +138,7 @@ final class ScanService {
                 new ChainedCursor<>(
                         request.shards(),
                         shard -> ShardQuery.open(
-                                state.of(shard),
-                                shard,
-                                stores::get,
-                                request.flow(),
-                                keyPrefix,
-                                request.work(),
-                                scanned)));
+                                state.of(shard), shard, stores::get, read.flow(), keyPrefix, request.work(), scanned)));
     }
 
     private ToWorker.ChangelogHead headOf(ToWorker.ReadChangelog request) {
@@ -153,7 +175,7 @@ final class ScanService {
                     ? Optional.empty()
                     : Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan)));
             paused = more.isPresent();
-            return new Page(rows.bytes(), rows.count(), scan.scanned().take(), more);
+            return new Page(rows.bytes(), rows.count(), scan.scanned().take(), more, false);
         } catch (SqlException | StorageException | WorkFailure.DamagedFile | WorkFailure.DiskError expected) {
             throw expected;
         } catch (RuntimeException bug) {

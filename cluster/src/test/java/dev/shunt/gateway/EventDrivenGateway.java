@@ -23,6 +23,7 @@ import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EncodedFlow;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Publication;
@@ -212,7 +213,13 @@ public final class EventDrivenGateway implements Worker.Readers {
                     node,
                     ToWorker.OPEN_SCAN,
                     new ToWorker.OpenScan(
-                            epoch, led, flow.over(pinned.frontier::readFrom), stores, everyKey, Optional.empty(), 0))));
+                            epoch,
+                            led,
+                            EncodedFlow.of(flow.over(pinned.frontier::readFrom), stores),
+                            everyKey,
+                            Optional.empty(),
+                            false,
+                            0))));
         }
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
     }
