@@ -23,12 +23,11 @@ final class Acknowledgements {
     private final LeaderTerm term;
     private final List<Withheld> withheld = new ArrayList<>();
     private CommitPoint promised;
-    private Duration writerExpectedUntil;
+    private Optional<Duration> writerSeenAt = Optional.empty();
 
     Acknowledgements(LeaderTerm term) {
         this.term = term;
         promised = term.ledger().committed();
-        writerExpectedUntil = term.loop().now();
     }
 
     /** Whether loads may take the room of the whole cluster. */
@@ -38,7 +37,7 @@ final class Acknowledgements {
 
     /** A write that is no load has come. */
     void expectWriter() {
-        writerExpectedUntil = term.loop().now().plus(WRITER_EXPECTED_FOR);
+        writerSeenAt = Optional.of(term.loop().now());
     }
 
     /**
@@ -87,6 +86,8 @@ final class Acknowledgements {
     }
 
     private boolean expectsAWriter() {
-        return term.loop().now().compareTo(writerExpectedUntil) < 0;
+        return writerSeenAt
+                .filter(at -> term.loop().since(at).compareTo(WRITER_EXPECTED_FOR) < 0)
+                .isPresent();
     }
 }
