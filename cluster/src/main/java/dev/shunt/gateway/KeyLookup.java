@@ -3,28 +3,22 @@ package dev.shunt.gateway;
 import dev.shunt.database.Database.FoundKeys;
 import dev.shunt.database.Database.TableKeys;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
-import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindPending;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToCoordinator.HashedKeys;
 import dev.shunt.protocol.ToCoordinator.Pending;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 
@@ -35,13 +29,32 @@ import java.util.function.Supplier;
  * <p>A large load is left out until it has ended, as it is from reads. As in PostgreSQL, a key that it will add has no row
  * yet, and the lookup waits for a row that it changes.
  */
-record KeyLookup(
-        Transport transport,
-        CoordinatorLink coordinator,
-        Pins pins,
-        PendingRows pendingRows,
-        Supplier<Catalog> catalog,
-        Supplier<ClusterShape> shape) {
+final class KeyLookup {
+    /** Looking more up in vain would cost more than the round trip that it may save. */
+    private static final int MOST_KEYS_ASKED_EARLY = 1_000;
+
+    private final Transport transport;
+    private final CoordinatorLink coordinator;
+    private final Pins pins;
+    private final PendingRows pendingRows;
+    private final Supplier<Catalog> catalog;
+    private final Supplier<ClusterShape> shape;
+    private volatile Optional<Frontier> lastFrontier = Optional.empty();
+
+    KeyLookup(
+            Transport transport,
+            CoordinatorLink coordinator,
+            Pins pins,
+            PendingRows pendingRows,
+            Supplier<Catalog> catalog,
+            Supplier<ClusterShape> shape) {
+        this.transport = transport;
+        this.coordinator = coordinator;
+        this.pins = pins;
+        this.pendingRows = pendingRows;
+        this.catalog = catalog;
+        this.shape = shape;
+    }
 
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
     FoundKeys find(List<TableKeys> keys, Optional<RemoteLocks.Request> locks) {
@@ -52,14 +65,16 @@ record KeyLookup(
         for (int failures = 0; failures < 2 || System.nanoTime() - deadline < 0; ) {
             Pins.Asking asking = pins.beginAsking();
             try {
+                Optional<KeyQuestions> early = askEarly(keys);
                 Pending pending = coordinator.ask(
                         ToCoordinator.PENDING, new FindPending(hashed, wanted.map(RemoteLocks.Request::message)));
+                lastFrontier = pending.frontier();
                 if (wanted.isPresent()) {
                     wanted.get().granted().run();
                     wanted = Optional.empty();
                     deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
                 }
-                boolean[] present = presentAfter(pending, keys);
+                boolean[] present = presentAfter(pending, keys, early);
                 if (!isAnyLocked(present, hashed, pending)) {
                     return new FoundKeys(pending.upTo(), present);
                 }
@@ -89,59 +104,51 @@ record KeyLookup(
         }
     }
 
-    private boolean[] presentAfter(Pending pending, List<TableKeys> tables)
+    /** The epoch is mostly that of the last lookup, so the leaders need not wait for the coordinator to say so. */
+    private Optional<KeyQuestions> askEarly(List<TableKeys> tables) {
+        return lastFrontier
+                .filter(frontier -> countOf(tables) <= MOST_KEYS_ASKED_EARLY
+                        && pins.knowsNoneAfter(frontier.publication().epoch()))
+                .map(frontier -> KeyQuestions.Where.at(
+                        frontier, tables.stream().map(some -> some.table().id()).toList()))
+                .map(where -> new KeyQuestions(transport, where, tables, _ -> true));
+    }
+
+    private boolean[] presentAfter(Pending pending, List<TableKeys> tables, Optional<KeyQuestions> early)
             throws InterruptedException, ExecutionException {
         List<NodeId> leaders = pending.frontier().map(Frontier::leaders).orElse(List.of());
-        var present =
-                new boolean[tables.stream().mapToInt(some -> some.keys().size()).sum()];
-        int place = 0;
-        var questions = new HashMap<NodeId, Question>();
-        for (int number = 0; number < tables.size(); number++) {
-            List<byte[]> keys = tables.get(number).keys();
-            Boolean[] later = pendingRows.find(
-                    tables.get(number).table().id(),
-                    keys,
-                    pending.writes(),
-                    shape.get().shardCount(),
-                    leaders);
-            for (int i = 0; i < later.length; i++) {
-                if (later[i] == null) {
-                    if (leaders.isEmpty()) {
-                        throw new SqlException(
-                                SqlState.INTERNAL_ERROR,
-                                "the rows cannot be counted, as an internal error stops all epochs; see the nodes' logs");
-                    }
-                    RowChange key = RowChange.delete(pending.tables().get(number), keys.get(i));
-                    Question question = questions.computeIfAbsent(
-                            leaders.get(key.shard(leaders.size())),
-                            _ -> new Question(new ChangeBlock.Builder(), new IntArrayList()));
-                    question.keys.add(key);
-                    question.places.add(place);
-                }
-                present[place++] = later[i] != null && later[i];
-            }
+        var inBacklog = new ArrayList<Boolean>();
+        for (TableKeys some : tables) {
+            Collections.addAll(
+                    inBacklog,
+                    pendingRows.find(
+                            some.table().id(),
+                            some.keys(),
+                            pending.writes(),
+                            shape.get().shardCount(),
+                            leaders));
         }
-        var answers = new HashMap<NodeId, CompletableFuture<boolean[]>>();
-        questions.forEach((node, question) -> answers.put(
-                node,
-                transport.call(
-                        node,
-                        ToWorker.FIND_KEYS,
-                        new ToWorker.FindKeys(
-                                pending.frontier().orElseThrow().publication().epoch(),
-                                leaders.size(),
-                                question.keys.build()))));
-        for (Map.Entry<NodeId, Question> asked : questions.entrySet()) {
-            boolean[] answer = ShardReplies.await(asked.getKey(), answers.get(asked.getKey()), pins::isRelieved);
-            for (int i = 0; i < answer.length; i++) {
-                present[asked.getValue().places.getInt(i)] = answer[i];
-            }
+        Boolean[] known = inBacklog.toArray(Boolean[]::new);
+        if (inBacklog.contains(null)) {
+            Frontier frontier = pending.frontier()
+                    .orElseThrow(() -> new SqlException(
+                            SqlState.INTERNAL_ERROR,
+                            "the rows cannot be counted, as an internal error stops all epochs; see the nodes' logs"));
+            var where = KeyQuestions.Where.at(frontier, pending.tables());
+            early.filter(asked -> asked.where().equals(where))
+                    .orElseGet(() -> new KeyQuestions(transport, where, tables, place -> known[place] == null))
+                    .complete(known, pins::isRelieved);
+        }
+        var present = new boolean[known.length];
+        for (int place = 0; place < known.length; place++) {
+            present[place] = known[place];
         }
         return present;
     }
 
-    /** The keys that one node is asked for, and their places among all. */
-    private record Question(ChangeBlock.Builder keys, IntArrayList places) {}
+    private static int countOf(List<TableKeys> tables) {
+        return tables.stream().mapToInt(some -> some.keys().size()).sum();
+    }
 
     private static boolean isAnyLocked(boolean[] present, List<HashedKeys> tables, Pending pending) {
         var locked = new LongOpenHashSet(pending.locked());

@@ -36,6 +36,10 @@ final class Pins {
         return relieved.contains(node);
     }
 
+    synchronized boolean knowsNoneAfter(EpochId epoch) {
+        return newest.compareTo(epoch) <= 0;
+    }
+
     synchronized Asking beginAsking() {
         floors.merge(newest, 1, Integer::sum);
         pin(published);

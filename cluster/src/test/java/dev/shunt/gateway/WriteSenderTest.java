@@ -20,7 +20,6 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
-import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -28,12 +27,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** When a committed load is acknowledged, and what a new coordinator is told. */
-class WriteSenderTest implements Transport {
+class WriteSenderTest implements CallsOnly {
     private static final Outcome COMMITTED = new Outcome.Committed(new CommitPoint(7));
 
     private final List<NodeId> askedForFrontier = new ArrayList<>();
@@ -141,23 +139,5 @@ class WriteSenderTest implements Transport {
             link.learn(new NodeId(askedForFrontier.size() + 1));
         }
         return new NodeId(0);
-    }
-
-    @Override
-    public <Q> CompletableFuture<Void> send(NodeId to, Endpoint<Q, Void> endpoint, Q request) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {}
-
-    @Override
-    public Set<NodeId> silentPeers() {
-        return Set.of();
-    }
-
-    @Override
-    public long brokenConnections(NodeId peer) {
-        return 0;
     }
 }
