@@ -279,7 +279,7 @@ final class Coordinator {
         admissions.review();
         layouts.review();
         monitor.review();
-        generations.review(reads.isWaitingForWrites());
+        generations.review(reads.isWaitingForWrites() || writes.isWaitingForAnEpoch());
         writes.review();
         loads.review();
         reads.review();

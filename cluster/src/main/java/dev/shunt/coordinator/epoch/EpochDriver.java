@@ -239,10 +239,14 @@ final class EpochDriver {
 
     private void runWrites() {
         writesTakenAt = term.loop().now();
-        workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
-            enter(work);
-            run(work, wantsToFill() ? handover.amend(fills.orElseThrow().order()) : BuildOrder.NONE, false);
-        });
+        workOfUpTo(
+                        caughtUp
+                                ? pace.rowsToTake(term.ledger().rowsAfter(point))
+                                : term.limits().epochRows())
+                .ifPresent(work -> {
+                    enter(work);
+                    run(work, wantsToFill() ? handover.amend(fills.orElseThrow().order()) : BuildOrder.NONE, false);
+                });
     }
 
     private boolean hasWrites() {

@@ -35,6 +35,9 @@ public final class Pace {
     private final FixedCost fixedCost = new FixedCost();
     private long epochRows;
 
+    /** The size of an epoch when the waiting writes were let in. */
+    private long admittedEpochRows;
+
     /** Those that have been coming through the log for each epoch. */
     private long usualRows;
 
@@ -73,6 +76,12 @@ public final class Pace {
 
     public long epochRows() {
         return epochRows;
+    }
+
+    /** Writes that were let in for larger epochs must not each wait for the fixed cost of many small ones. */
+    long rowsToTake(long waiting) {
+        admittedEpochRows = waiting > 2 * epochRows ? Math.max(admittedEpochRows, epochRows) : epochRows;
+        return admittedEpochRows;
     }
 
     /** At most what so many written rows take to compute. */
@@ -116,9 +125,9 @@ public final class Pace {
             resize(Math.min(epochRows, rows * TARGET_SECONDS / seconds));
             cautiousEpochs = EPOCHS_OF_CAUTION;
         } else if (tooLong && lastWasTooLong) {
-            resize(Math.min(epochRows, Math.max(rowsThatFit, rowsThatFitBefore)));
+            resize(Math.max(rowsThatFit, Math.min(epochRows, rowsThatFitBefore)));
         } else if (MOST_GROWTH * rows > epochRows) {
-            double most = Math.min(MOST_GROWTH * rows, epochRows * (cautiousEpochs > 0 ? 1.1 : 2));
+            double most = Math.clamp((long) (epochRows * (cautiousEpochs > 0 ? 1.1 : 2)), rows, MOST_GROWTH * rows);
             resize(Math.max(epochRows, Math.min(rowsThatFit, most)));
             cautiousEpochs = Math.max(0, cautiousEpochs - 1);
         }

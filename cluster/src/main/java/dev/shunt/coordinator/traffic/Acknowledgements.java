@@ -62,6 +62,10 @@ final class Acknowledgements {
         }
     }
 
+    boolean areWaiting() {
+        return !withheld.isEmpty();
+    }
+
     void sendThoseThatShow() {
         if (!withheld.isEmpty()) {
             CommitPoint shown = term.ledger().latest().point();

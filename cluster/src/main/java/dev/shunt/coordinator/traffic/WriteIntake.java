@@ -154,6 +154,11 @@ public final class WriteIntake {
         }
     }
 
+    /** Whether some client is not answered until its write shows. */
+    public boolean isWaitingForAnEpoch() {
+        return acknowledgements.areWaiting();
+    }
+
     public LockedKeys lockedKeys() {
         return lockedKeys;
     }

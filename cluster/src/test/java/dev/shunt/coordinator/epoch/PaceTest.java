@@ -45,6 +45,19 @@ class PaceTest {
     }
 
     @Test
+    void whatCameDuringAStallIsComputedInTwoEpochsAndTheRateReturns() {
+        run(20, 0.5, CHEAP);
+        run(1, 4, CHEAP);
+
+        assertThat(2 * pace.rowsToTake(waiting)).isGreaterThanOrEqualTo(waiting);
+        run(2, 0.5, CHEAP);
+        heldBack = 0;
+        run(20, 0.5, CHEAP);
+
+        assertThat(heldBack).isZero();
+    }
+
+    @Test
     void barriersThatStaySlowDoNotStarveWriters() {
         run(20, 0.5, CHEAP);
         run(20, 1.5, CHEAP);
@@ -67,7 +80,7 @@ class PaceTest {
     void rowsThatBecomeCostlyDoNotPassForBarriers(double row) {
         run(20, 0.8, CHEAP);
 
-        run(4, 0.05, row);
+        run(5, 0.05, row);
         assertThat(lastSeconds).isLessThan(2.5);
         run(40, 0.05, row);
 
@@ -76,7 +89,7 @@ class PaceTest {
 
     private void run(int epochs, double fixed, double row) {
         for (int epoch = 0; epoch < epochs; epoch++) {
-            long rows = Math.min(waiting, pace.epochRows());
+            long rows = Math.min(waiting, pace.rowsToTake(waiting));
             lastSeconds = (fixed + row * rows) * random.nextDouble(0.8, 1.2);
             long offered = (long) (RATE * lastSeconds);
             long taken = Math.clamp(pace.unpublishedRows(false) - waiting, 0, offered);
