@@ -50,4 +50,5 @@ Nothing above 5M rows was run.
   expressions, timed on one row, at 259 s. Where one side is unique and under a tenth of such pairs pass, half are now taken to.
 - **A new accumulator read as zero,** so the groups below it seemed to get nothing.
 - **A glance of 400 rows was too small for a lookup's matches.** Changes 09, 10 and 12 of `parcels` were put at 36%, 68% and 46% of their rows. With 2,000 they were within a tenth, for 5-50 ms more. Plans with few inputs now take 1,000.
+  That left 12 at 47%, as its sample overstated the different keys, and so seemed to seek more than there were.
 - **Timing expressions was 40% of an estimate** on forty machines, as its allowance grew with the processor time of all of them. It now has 0.6 s at most.

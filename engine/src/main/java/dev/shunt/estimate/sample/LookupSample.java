@@ -21,6 +21,9 @@ public final class LookupSample {
     /** Rows are drawn eight at a time, so the number of shared keys varies by far more than its root. */
     private static final double DEVIATIONS = 8;
 
+    /** A sample can overstate the different keys by this much, so only more than that shows that the store lacks some. */
+    private static final double DOUBT_OF_KEYS = 3;
+
     private final Source.Lookup lookup;
     private final Sample stored;
     private final List<Integer> keyColumns;
@@ -75,8 +78,9 @@ public final class LookupSample {
         double storedKeys =
                 lookup.referrers().isPresent() ? new KeyCounts(stored, keyColumns).distinct() : stored.size();
         double most = (seen + DEVIATIONS * Math.sqrt(seen + DEVIATIONS)) * storedKeys / foundByKey.size();
-        double matches =
-                Math.min(most, different.size() * Math.min(1 - LEAST_UNMATCHED, stored.size() / Math.max(1, keys)));
+        double covered =
+                DOUBT_OF_KEYS * stored.size() >= keys && !sought.isWhole() ? 1 : stored.size() / Math.max(1, keys);
+        double matches = Math.min(most, different.size() * Math.min(1 - LEAST_UNMATCHED, covered));
         return (matches - seen) / Math.max(1, different.size() - seen);
     }
 
