@@ -7,6 +7,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
@@ -43,7 +44,11 @@ record BoundedSnapshot(Snapshot snapshot, Set<StoreId> complete, ScanAllowance a
 
     /** The filter travels as a last column. Were the shards to apply it, they could go through any number of rows unseen. */
     private RowCursor counted(Flow flow, List<Object> keyPrefix) {
-        Runnable pay = allowance.open(flow.source(), !keyPrefix.isEmpty());
+        Runnable pay = allowance.open(
+                flow.source(),
+                !keyPrefix.isEmpty(),
+                rows -> flow.source() instanceof Source.LookedUp lookups
+                        && hasMoreThan(rows, lookups.rows().store()));
         int width = flow.columns().size();
         List<Expression> columns = Lists.concatenate(flow.columns(), List.of(flow.filter()));
         RowCursor all = snapshot.scan(new Flow(flow.source(), Expression.TRUE, columns, flow.copies()), keyPrefix);
@@ -58,6 +63,17 @@ record BoundedSnapshot(Snapshot snapshot, Set<StoreId> complete, ScanAllowance a
                     return null;
                 },
                 List.of(all));
+    }
+
+    private boolean hasMoreThan(long most, StoreId store) {
+        var bare = new Flow(new Source.Stored(store), Expression.TRUE, List.of(), Expression.ONE);
+        try (RowCursor rows = snapshot.scan(bare, List.of())) {
+            long count = 0;
+            while (count <= most && rows.next() != null) {
+                count++;
+            }
+            return count > most;
+        }
     }
 
     private static RowCursor shuffled(RowCursor cursor, Random random) {

@@ -118,7 +118,7 @@ public final class Rehearser {
         });
     }
 
-    private static <T> T guarded(Supplier<T> work) {
+    static <T> T guarded(Supplier<T> work) {
         return new BackgroundGuard(Sandbox.MEMORY, () -> false).call(work);
     }
 

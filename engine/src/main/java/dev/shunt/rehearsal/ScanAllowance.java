@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /** The stored rows that one {@link SpotCheck} may still read, for all its views together. Safe from any thread. */
 final class ScanAllowance {
@@ -20,6 +21,9 @@ final class ScanAllowance {
     /** So that one large input does not use up what the other views need. */
     private static final int SHARES = 4;
 
+    /** Lookups from a large store that have given this many rows seldom end within their share. */
+    private static final int ROWS_BEFORE_ASKING = 2_500;
+
     private final long mostOfOneScan;
     private final AtomicLong left;
 
@@ -31,13 +35,21 @@ final class ScanAllowance {
         mostOfOneScan = rows / SHARES;
     }
 
-    /** Pays for opening a scan, and gives what to run for each of its rows. Both throw a {@link SqlException} at the limit. */
-    Runnable open(Source source, boolean byKey) {
+    /**
+     * Pays for opening a scan, and gives what to run for each of its rows. Both throw a {@link SqlException} at the limit.
+     *
+     * @param startsFromMoreThan says whether the source is computed from over so many rows, at far less cost than computing it
+     */
+    Runnable open(Source source, boolean byKey, LongPredicate startsFromMoreThan) {
         take(byKey ? ROWS_FOR_A_LOOKUP : ROWS_FOR_A_SCAN);
         List<StoreId> stores = source.stores().toList();
         var own = new AtomicLong(!byKey && large.contains(stores) ? ROWS_FOR_A_SCAN : mostOfOneScan);
         return () -> {
-            if (own.decrementAndGet() < 0) {
+            long rest = own.decrementAndGet();
+            if (rest < 0
+                    || (!byKey
+                            && mostOfOneScan - rest == ROWS_BEFORE_ASKING
+                            && startsFromMoreThan.test(mostOfOneScan))) {
                 large.add(stores);
                 throw exceeded();
             }

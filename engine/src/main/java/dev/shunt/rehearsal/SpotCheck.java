@@ -22,6 +22,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +72,7 @@ public final class SpotCheck {
     /** @throws SqlException if the snapshot has lost its point */
     public Outcome compare(ViewDefinition view) {
         try {
-            return new BackgroundGuard(Sandbox.MEMORY, () -> false).call(() -> compareOnKeys(view));
+            return Rehearser.guarded(() -> compareOnKeys(view));
         } catch (SqlException failure) {
             rethrowIfLost(failure);
             LOG.debug("could not compare {}: {}", view.name(), failure.getMessage());
@@ -81,7 +85,8 @@ public final class SpotCheck {
     private Outcome compareOnKeys(ViewDefinition view) {
         Relation definition = Definitions.atTimeOf(bounded, view.query());
         var stored = new Relation.Scan(view.name(), definition.types());
-        List<Object[]> examples = Lists.concatenate(firstRows(stored), firstRows(definition));
+        Sides first = sideBySide(definition, stored, this::firstRows);
+        List<Object[]> examples = Lists.concatenate(first.stored, first.plain);
         if (examples.isEmpty()) {
             return new Outcome.Undecided();
         }
@@ -89,14 +94,35 @@ public final class SpotCheck {
                 .map(column -> among(examples, column))
                 .toList();
         Relation plain = Relations.filter(definition, keys);
-        List<Object[]> expected = rowsOf(plain, bounded);
-        RowDifference difference = RowDifference.between(expected, rowsOf(Relations.filter(stored, keys), bounded));
+        Sides rows = sideBySide(plain, Relations.filter(stored, keys), query -> rowsOf(query, bounded));
+        RowDifference difference = RowDifference.between(rows.plain, rows.stored);
         if (difference.isEmpty()) {
             return new Outcome.Same();
         }
-        return hasOtherAnswers(plain, expected)
+        return hasOtherAnswers(plain, rows.plain)
                 ? new Outcome.Undecided()
                 : new Outcome.Different(difference.describe());
+    }
+
+    private record Sides(List<Object[]> plain, List<Object[]> stored) {}
+
+    /** The swap waits for both, and each mostly waits for the shards. */
+    private static Sides sideBySide(
+            Relation plain, Relation stored, java.util.function.Function<Relation, List<Object[]>> read) {
+        var other = new FutureTask<>(() -> Rehearser.guarded(() -> read.apply(stored)));
+        Thread.ofPlatform().name("spot-check").daemon().start(other);
+        try {
+            return new Sides(read.apply(plain), other.get());
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : new CompletionException(failure.getCause());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
+        } finally {
+            other.cancel(true);
+        }
     }
 
     /** As many as come within the allowance. */

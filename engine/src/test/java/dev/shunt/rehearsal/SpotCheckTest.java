@@ -1,11 +1,13 @@
 package dev.shunt.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Source;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -14,6 +16,7 @@ import dev.shunt.testing.EngineRig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,16 @@ class SpotCheckTest {
         String view = "SELECT shop, sum(amount) FROM orders WHERE amount = 7 GROUP BY shop";
 
         assertThat(check(view, plan(view), ORDERS)).isEqualTo(new Outcome.Undecided());
+    }
+
+    @Test
+    void lookupsFromALargeTableAreGivenUpEarlyEnoughToLeaveRowsForTheOtherScans() {
+        var allowance = new ScanAllowance(ENOUGH_ROWS);
+        Runnable pay = allowance.open(new Source.Unit(), false, rows -> rows < 1_000_000);
+        IntStream.range(0, 2_000).forEach(_ -> pay.run());
+
+        assertThatThrownBy(() -> IntStream.range(0, 1_000).forEach(_ -> pay.run()))
+                .hasMessageContaining("too many rows");
     }
 
     private void start(String view) {

@@ -71,11 +71,15 @@ public final class Admissions {
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
+    private static final double WIDE_MARGIN = 2;
     private static final double SECONDS_WORTH_A_SECOND_PLAN = 1;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
     /** So that the command which made the version has ended. */
     private static final Duration PAUSE_BEFORE_PREPARING = Duration.ofMillis(200);
+
+    /** So that a new coordinator has first recovered. */
+    private static final Duration PAUSE_BEFORE_WARMING_UP = Duration.ofSeconds(3);
 
     private final LeaderTerm term;
     private final Surveyor surveyor;
@@ -85,6 +89,7 @@ public final class Admissions {
     private final LateRehearsals rehearsals;
     private final Consumer<Dataflow> announce;
     private final Executor background;
+    private final WarmUp warmUp;
     private long preparedFor;
     private volatile Optional<Preview> lastPreview = Optional.empty();
 
@@ -104,12 +109,14 @@ public final class Admissions {
 
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
+    /** @param hasWideMargin whether a closer look would hardly find an objection */
     private record Ruling(
             Forecast forecast,
             List<Judge.Objection> objections,
             List<String> remedies,
             double secondsLostToPatches,
-            List<KeyScan> scansWanted) {
+            List<KeyScan> scansWanted,
+            boolean hasWideMargin) {
         Ruling whateverTheTraffic() {
             return new Ruling(
                     forecast,
@@ -118,13 +125,14 @@ public final class Admissions {
                             .toList(),
                     remedies,
                     secondsLostToPatches,
-                    scansWanted);
+                    scansWanted,
+                    hasWideMargin);
         }
 
         /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
         Ruling whateverTheEstimate() {
             Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
-            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted);
+            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin);
         }
     }
 
@@ -143,6 +151,10 @@ public final class Admissions {
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
         this.background = background;
+        warmUp = new WarmUp(
+                term,
+                planner,
+                (journal, plan) -> rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO));
     }
 
     /** Has a version that has just gone live, or that a new coordinator finds, parsed before anybody edits it. */
@@ -153,6 +165,11 @@ public final class Admissions {
             term.loop().schedule(PAUSE_BEFORE_PREPARING, () -> {
                 if (preparedFor == live.number() && !term.hasEnded()) {
                     background.execute(() -> prepareFor(live));
+                    term.loop().schedule(PAUSE_BEFORE_WARMING_UP, () -> {
+                        if (preparedFor == live.number() && !term.hasEnded()) {
+                            warmUp.beginIfDue(term.state().journal());
+                        }
+                    });
                 }
             });
         }
@@ -249,6 +266,7 @@ public final class Admissions {
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed, not dropped.
     private CompletableFuture<Admission> judge(
             Journal journal, PlanRequest request, Look look, Function<PlannedChange, List<Blocker>> blockers) {
+        warmUp.stop();
         long nowMillis = term.loop().wallMillis();
         return CompletableFuture.supplyAsync(() -> plan(journal, request, look, blockers, nowMillis), background)
                 .thenCompose(admission -> admission)
@@ -495,8 +513,8 @@ public final class Admissions {
         if (first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)) {
             return rule(candidate, Look.CLOSE, SECOND_LOOK);
         }
-        boolean harmless =
-                first.objections.isEmpty() && first.forecast.estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK;
+        boolean harmless = first.objections.isEmpty()
+                && (first.hasWideMargin || first.forecast.estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
         return harmless || look == Look.CLOSE
                 ? CompletableFuture.completedFuture(first)
                 : rule(candidate, Look.CLOSE, Duration.ZERO);
@@ -571,7 +589,7 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of());
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of(), false);
         }
     }
 
@@ -585,7 +603,10 @@ public final class Admissions {
                 objections,
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
                 model.secondsLostToPatches(),
-                model.scansWanted());
+                model.scansWanted(),
+                model.scansWanted().isEmpty()
+                        && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
+                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1);
     }
 
     static Budget budgetOf(PlanRequest request) {

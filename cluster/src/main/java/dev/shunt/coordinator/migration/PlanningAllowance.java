@@ -57,11 +57,15 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         if (edits.stream().allMatch(edit -> edit.after().isEmpty())) {
             return planning.get();
         }
+        return plan(live, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet()), planning);
+    }
+
+    Plan plan(GraphVersion live, Set<String> edited, Supplier<Plan> planning) {
         Duration time = live.views().isEmpty()
                 ? TIME_FOR_THE_FIRST_VIEWS
                 : TIME.plus(TIME_FOR_EACH_VIEW.multipliedBy(live.views().size()));
         long deadline = meter.processorNanos() + time.toNanos();
-        Set<String> edited = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
+
         // Anyone can make such a table, so what a restore is allowed must be safe too.
         boolean restores = Stream.concat(edited.stream(), live.catalog().tables().keySet().stream())
                 .anyMatch(Backup::isRestoreMarker);
