@@ -41,6 +41,7 @@ class BufferedWritesTest implements Observer {
     private boolean isScanningOrders;
     private boolean hasSavedARange;
     private Predicate<StoreId> overwhelmed = _ -> false;
+    private List<StoreId> overwhelmedInEveryTry = List.of();
     private int lastCustomer = 1_000;
 
     @Test
@@ -108,9 +109,10 @@ class BufferedWritesTest implements Observer {
                 .get("by_customer")
                 .stores()
                 .toList();
-        overwhelmed = live::contains;
+        overwhelmedInEveryTry = live;
         write();
         world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
+        overwhelmedInEveryTry = List.of();
 
         writeDuringTheBackfill(this::isBuilt);
         awaitTheEndOfTheTry();
@@ -171,7 +173,7 @@ class BufferedWritesTest implements Observer {
 
     @Override
     public boolean overwhelms(StoreId store) {
-        return overwhelmed.test(store);
+        return overwhelmed.test(store) || overwhelmedInEveryTry.contains(store);
     }
 
     @Override
