@@ -22,6 +22,10 @@ may be ahead of the stream, which is harmless while it is hidden, and the fill e
 **Kafka** cannot be read by key. A second consumer collects the last values in a file until it stands exactly at the table's position. They are then merged into the table's own rows, so a mistake
 in that second reading cannot alter a column that is in sight. The file is lost at a failover. If it lacks a row's value, the fill gives up and the old way takes over, which names the cause.
 
+**A wrong guess** was that the stream keeps up with such updates. With one in every transaction it managed about five a second, and the fill never began. Looking a row up waits for an epoch,
+which made the batch due, so each transaction waited for another. A batch now gathers for twice as long as it has waited. The same run, of 1M rows on three nodes with two coordinators killed,
+then gave only right totals. It took 72 s against a bound of 63 s, on three cores at a load of 80.
+
 ## A reset
 The old rows go to a scratch file, and a row that comes again unchanged is not written.
 

@@ -312,7 +312,7 @@ final class Changes {
                         table.layout.leftOutOf(row), oldKey, !Arrays.equals(oldKey, table.layout.key(row))));
         return fill.isEmpty()
                 ? Optional.of(table.layout.row(row, here))
-                : fill.get().lookAhead(row, table.layout.sent(), here).map(ahead -> table.layout.row(row, () -> ahead));
+                : fill.get().lookAhead(row, table.layout, here).map(ahead -> table.layout.row(row, () -> ahead));
     }
 
     private void add(Table table, RowChange upsert) {

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -14,7 +15,9 @@ import org.postgresql.copy.CopyOut;
 
 /** Reads a table's present rows by their keys, each time in a short transaction of its own. */
 final class KeyRanges implements AutoCloseable {
-    private final Server server;
+    private static final String COLUMNS =
+            "SELECT attname, attnum FROM pg_attribute WHERE attrelid = ?::oid AND attrelid = to_regclass(?)";
+
     private final Origin origin;
     private final Connection connection;
     /** In the order of the server's index. */
@@ -23,7 +26,6 @@ final class KeyRanges implements AutoCloseable {
     private final String keyList;
 
     KeyRanges(Server server, Origin origin, long maxRecordBytes) throws SQLException {
-        this.server = server;
         this.origin = origin;
         key = Origin.identity(server, Long.toString(origin.oid()));
         keyList = key.stream().map(Server::quote).collect(Collectors.joining(", "));
@@ -75,11 +77,12 @@ final class KeyRanges implements AutoCloseable {
             taker.accept(Tuple.ofCopyLine(line, origin.columns().size()));
         }
         // The transaction still holds its lock, so the names stand for what they did in the query.
-        Coverage.Reading now = origin.read(server.catalog(), origin.coverage());
+        Map<String, Integer> numbers =
+                Server.query(connection, COLUMNS, Long.toString(origin.oid()), Origin.tableIn(origin.name())).stream()
+                        .collect(Collectors.toMap(column -> column[0], column -> Integer.valueOf(column[1])));
         connection.commit();
-        if (!now.hasItsName()
-                || !origin.columns().stream()
-                        .allMatch(column -> origin.coverage().hasSameColumnAs(now.coverage(), column))) {
+        if (!origin.columns().stream()
+                .allMatch(column -> origin.coverage().columns().get(column).equals(numbers.get(column)))) {
             throw Halt.restarting(origin.name() + " was altered while it was read");
         }
     }

@@ -9,11 +9,13 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +38,8 @@ final class TableFill implements AutoCloseable {
         private int sent;
         private long lsn;
         private Fill reaches = read;
+        /** Those from before its reading, which are no longer ahead once it lands. */
+        private Set<Object> settles = Set.of();
 
         /** Those for which it has no room are left to the next. */
         void add(Tuple tuple) {
@@ -80,8 +84,8 @@ final class TableFill implements AutoCloseable {
     private Fill written;
     private int limit = 100;
     private boolean hasReadAll;
-    /** Whether a row has been given values that may be ahead of the stream, since the last range was read. */
-    private boolean hasLookedAhead;
+    /** The keys of the rows that have been given values from ahead of the stream, since the last range was read. */
+    private Set<Object> ahead = new HashSet<>();
 
     private boolean isDone;
 
@@ -127,7 +131,7 @@ final class TableFill implements AutoCloseable {
         range.rows.values().forEach(Runnable::run);
         sink.endTransaction();
         written = range.reaches;
-        isDone = hasReadAll && waiting.isEmpty() && !hasLookedAhead;
+        isDone = hasReadAll && waiting.isEmpty() && ahead.isEmpty();
         if (isDone) {
             sink.endFill(target);
         }
@@ -158,7 +162,8 @@ final class TableFill implements AutoCloseable {
         }
         range.reaches = read;
         range.lsn = server.endOfUnwrittenLog();
-        hasLookedAhead = false;
+        range.settles = ahead;
+        ahead = new HashSet<>();
         waiting.add(range);
     }
 
@@ -182,27 +187,33 @@ final class TableFill implements AutoCloseable {
 
     /** Whether an update that leaves out these columns cannot take them from the row here. */
     boolean mustLookAhead(BitSet leftOut, Object[] oldKey, boolean changesKey) {
-        return leftOut.intersects(columns)
-                && (changesKey
-                        || !hasReadAll
-                        || waiting.stream().anyMatch(range -> !range.reaches.equals(written))
-                        || sink.latestRow(target, oldKey).isEmpty());
+        if (!leftOut.intersects(columns)) {
+            return false;
+        } else if (!hasReadAll || waiting.stream().anyMatch(range -> !range.reaches.equals(written))) {
+            return true;
+        }
+        // A row that is ahead may have the values of another that took its key later, or be absent.
+        Object key = keyOf(() -> oldKey);
+        return (ahead.contains(key) || waiting.stream().anyMatch(range -> range.settles.contains(key)))
+                && (changesKey || sink.latestRow(target, oldKey).isEmpty());
     }
 
     /**
      * The row from which such an update takes them instead: the server's present one. If that is later than the update, or gone, the
      * stream will bring what made it so before the fill is done. Empty if the row can be left out until then.
      *
-     * @param sent the update's columns
+     * @param sent the update's layout
      * @param here gives the row before the update
      */
-    Optional<Object[]> lookAhead(Tuple update, List<String> sent, Supplier<Object[]> here) throws SQLException {
-        hasLookedAhead = true;
-        Optional<Object[]> there = ranges.find(ranges.keyOf(update, sent)).map(layout::row);
+    Optional<Object[]> lookAhead(Tuple update, RowLayout sent, Supplier<Object[]> here) throws SQLException {
+        ahead.add(keyOf(() -> sent.key(update)));
+        Optional<Object[]> there =
+                ranges.find(ranges.keyOf(update, sent.sent())).map(layout::row);
         if (read.bringsRows()) {
             return there;
         }
-        Object[] row = here.get().clone();
+        boolean needsItsRow = !sent.leftOutOf(update).stream().allMatch(columns::get);
+        Object[] row = needsItsRow ? here.get().clone() : target.newRow();
         there.ifPresent(present -> columns.stream().forEach(column -> row[column] = present[column]));
         return Optional.of(row);
     }

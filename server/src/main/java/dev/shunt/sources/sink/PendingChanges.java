@@ -42,7 +42,7 @@ final class PendingChanges implements AutoCloseable {
     private long rejects;
     private long repeats;
     private long bytes;
-    private long firstChangeAt;
+    private long dueAt = System.nanoTime();
     private Count whole = new Count(0, 0, 0, 0);
 
     PendingChanges(Database database) {
@@ -73,7 +73,7 @@ final class PendingChanges implements AutoCloseable {
 
     private void write(RowChange change) {
         if (isEmpty()) {
-            firstChangeAt = System.nanoTime();
+            gatherFor(DUE_AFTER);
         }
         if (bytes < LOAD_BYTES) {
             first.add(change);
@@ -106,9 +106,14 @@ final class PendingChanges implements AutoCloseable {
         return all.size() == 0;
     }
 
+    /** Time alone does not make it due before that much more has passed. */
+    void gatherFor(Duration time) {
+        long until = System.nanoTime() + time.toNanos();
+        dueAt = until - dueAt > 0 ? until : dueAt;
+    }
+
     boolean isDue() {
-        return whole.bytes >= DUE_AT_BYTES
-                || (whole.rows > 0 && System.nanoTime() - firstChangeAt > DUE_AFTER.toNanos());
+        return whole.bytes >= DUE_AT_BYTES || (whole.rows > 0 && System.nanoTime() - dueAt > 0);
     }
 
     long wholeChanges() {

@@ -35,6 +35,8 @@ public final class Sink implements AutoCloseable {
     /** A quiet source still commits this often, so that the next coordinator knows how far behind it is. */
     private static final Duration NOTE_TIME_EVERY = Duration.ofSeconds(5);
 
+    private static final Duration LONGEST_GATHERING = Duration.ofSeconds(1);
+
     private final Database database;
     private final Register register;
     private final Consumer<ReaderActivity> observer;
@@ -571,11 +573,14 @@ public final class Sink implements AutoCloseable {
 
     private Snapshot committed() {
         if (committed == null) {
+            long start = System.nanoTime();
             committed = database.latestSnapshot(CommitPoint.START, true);
             if (loadInto(committed).isPresent()) {
                 releaseSnapshot();
                 committed = database.flushedSnapshot();
             }
+            // Or the wait for an epoch would itself make the batch due, and each transaction would wait for another.
+            batch.gatherFor(Duration.ofNanos(Math.min(2 * (System.nanoTime() - start), LONGEST_GATHERING.toNanos())));
         }
         return committed;
     }

@@ -66,6 +66,19 @@ class SinkTest {
     }
 
     @Test
+    void theWaitForARowThatIsLookedUpDoesNotEndItsBatch() {
+        var slow = (Database) Proxy.newProxyInstance(
+                Database.class.getClassLoader(), new Class<?>[] {Database.class}, (_, method, arguments) -> {
+                    Thread.sleep(method.getReturnType() == Snapshot.class ? 500 : 0);
+                    return method.invoke(database, arguments);
+                });
+        var sink = new Sink(slow, register, register.read("feed"), List::of, _ -> {});
+        put(sink, 1, 10);
+        assertThat(sink.holdsRows(sink.target("counts"))).isFalse();
+        assertThat(sink.isDue()).isFalse();
+    }
+
+    @Test
     void aRunCannotStartFromAPositionThatHasMoved() {
         Sink first = claim(register.read("feed"));
         Register.Entry stale = register.read("feed");
