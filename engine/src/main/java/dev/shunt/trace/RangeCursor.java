@@ -8,12 +8,13 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * The sum of a trace's runs within a range, in order, and with its tombstones. Each step takes about one batch of stored rows, up to the
- * same position in all runs. Between steps it keeps only that position.
+ * same position in all runs. Between steps it keeps only positions.
  */
 final class RangeCursor implements BatchCursor {
     private static final int GROWTH = 8;
@@ -34,6 +35,9 @@ final class RangeCursor implements BatchCursor {
     /** Null once all has been read. */
     private EncodedKeys start;
 
+    /** For each of many runs, a position before which it has no more rows, or null. Runs that follow each other then cost a step nothing. */
+    private final byte[][] nextPositions;
+
     private int stepRows;
     private BatchCursor ready = () -> null;
 
@@ -44,6 +48,9 @@ final class RangeCursor implements BatchCursor {
         this.work = work;
         order = trace.shape().order();
         buffer = new BlockBuffer(work);
+        nextPositions = trace.runs().size() > work.sizes().mergedRuns()
+                ? new byte[trace.runs().size()][]
+                : null;
         start = EncodedKeys.of(range.start());
         end = range.upperBound().map(EncodedKeys::of).orElse(null);
         stepRows = Math.min(firstRows, work.sizes().batchRows());
@@ -83,7 +90,7 @@ final class RangeCursor implements BatchCursor {
         int beyondBound = 0;
         for (int place = 0; place < trace.runs().size(); place++) {
             Run run = trace.runs().get(place);
-            if (run.mayOverlap(start, bound)) {
+            if (!beginsBeyond(place, bound) && run.mayOverlap(start, bound)) {
                 // Shares leave some slack, so that the sum seldom has to be cut in two.
                 long share = run.rows() == stored
                         ? stepRows
@@ -107,6 +114,13 @@ final class RangeCursor implements BatchCursor {
         return pieces;
     }
 
+    private boolean beginsBeyond(int place, EncodedKeys bound) {
+        return nextPositions != null
+                && nextPositions[place] != null
+                && bound != null
+                && Arrays.compareUnsigned(nextPositions[place], bound.get(0)) >= 0;
+    }
+
     /** Takes up to so many of a run's rows before a bound. If it has more there, returns the position of the next. */
     private EncodedKeys take(int place, int most, EncodedKeys bound, List<FoundRows.Piece> pieces) {
         Run run = trace.runs().get(place);
@@ -127,6 +141,13 @@ final class RangeCursor implements BatchCursor {
             }
             if (from + count < until) {
                 return EncodedKeys.of(order.position(block.columns(), from + count));
+            }
+            if (nextPositions != null
+                    && left == most
+                    && from == until
+                    && until < block.rows()
+                    && block.rowsOfStep() >= stepRows) {
+                nextPositions[place] = order.position(block.columns(), until);
             }
             left -= count;
             bytes += block.bytesOf(count);

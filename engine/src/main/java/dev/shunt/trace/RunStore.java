@@ -37,6 +37,9 @@ public interface RunStore extends AutoCloseable {
         /** Consolidated rows, all of which come after those added before. */
         void add(WeightedBatch rows);
 
+        /** Keeps it off the heap, however small it is. It comes before any rows. */
+        default void spill() {}
+
         Run finish();
     }
 }

@@ -8,7 +8,7 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 
 /**
- * Rows of one part that have come to one shard, and wait to be sorted. They are packed only if another node sent them.
+ * Rows of one part that have come to one shard, and wait to be sorted. They are packed if another node sent them, or memory is short.
  *
  * @param piece its place in its scan, by which rows that stay on their shard find back to their order
  * @param bytes what it takes of the heap now
@@ -43,10 +43,10 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, SortedColumns
         return new WeightedBatch(columns, rows.weights(), rows.size());
     }
 
-    static Chunk packed(byte[] bytes) {
+    static Chunk packed(long piece, byte[] bytes) {
         var block = new PackedColumns(bytes);
         long unpacked = Math.max((long) Long.BYTES * block.rows() * block.width(), (long) PACKING * bytes.length);
-        return new Chunk(0, block.rows(), bytes.length, unpacked, block);
+        return new Chunk(piece, block.rows(), bytes.length, unpacked, block);
     }
 
     WeightedBatch unpack() {

@@ -56,6 +56,7 @@ final class ExternalSort implements BatchCursor {
         bytes += batch.heapBytes();
         if (rows >= work.sizes().bufferRows() || bytes >= mostBytes) {
             RunStore.Output run = store.create(trace.shape(), work);
+            run.spill();
             run.add(takeBuffer());
             trace = trace.attach(run.finish());
         }

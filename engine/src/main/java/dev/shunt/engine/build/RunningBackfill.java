@@ -71,11 +71,11 @@ final class RunningBackfill {
 
     void start(int shard, ShardSnapshot snapshot) {
         change(() -> {
-            shards.put(shard, new BuiltShard(snapshot));
+            shards.put(shard, new BuiltShard(snapshot, builder.memory));
             open.startAt(shard, snapshot.saved().points());
         });
         if (ended) {
-            new BuiltShard(snapshot).close();
+            new BuiltShard(snapshot, builder.memory).close();
         }
     }
 
@@ -116,7 +116,11 @@ final class RunningBackfill {
             if (byShard[shard] != null && builder.peers.contains(builder.leaders.get(shard))) {
                 leaving.add(new ShuffleMessage.Rows(part, shard, byShard[shard].pack()));
             } else if (byShard[shard] != null) {
-                staying.put(shard, Chunk.local(piece, byShard[shard]));
+                staying.put(
+                        shard,
+                        builder.memory.isCrowded()
+                                ? Chunk.packed(piece, byShard[shard].pack())
+                                : Chunk.local(piece, byShard[shard]));
             }
         }
         long messageBytes = Math.min(MESSAGE_BYTES, builder.bytesHeldForAPeer());
@@ -149,8 +153,9 @@ final class RunningBackfill {
     }
 
     void receive(NodeId from, ShuffleMessage message) {
-        List<Chunk> chunks =
-                message.rows().stream().map(some -> Chunk.packed(some.packed())).toList();
+        List<Chunk> chunks = message.rows().stream()
+                .map(some -> Chunk.packed(0, some.packed()))
+                .toList();
         change(() -> {
             Optional<ScanRange> range =
                     ranges().filter(each -> each.epoch == message.range()).findFirst();

@@ -18,6 +18,8 @@ final class ShuffleMemory {
     private final WorkContext.Reservation inPool;
     private final List<Runnable> withheld = new ArrayList<>();
     private boolean poolIsFull;
+    private long heapRunBytes;
+    private volatile boolean isCrowded;
     private long piledBytes;
     private long queuedBytes;
     private long sortingBytes;
@@ -39,6 +41,21 @@ final class ShuffleMemory {
     /** Larger sorts only miss the processor's cache more, and keep others from running beside them. */
     long mostBytesOfASort() {
         return Math.min(64 << 20, heapBytes / 20);
+    }
+
+    /** Whether piles would be sorted before they are large, unless their chunks are packed. */
+    boolean isCrowded() {
+        return isCrowded;
+    }
+
+    /** Small runs stay on the heap while there is room, which spares each a file. */
+    synchronized boolean hasRoomForRuns() {
+        return heapRunBytes < heapBytes / 2;
+    }
+
+    /** Negative once they have been saved. */
+    synchronized void keptOnHeap(long bytes) {
+        heapRunBytes += bytes;
     }
 
     synchronized void piled(long bytes) {
@@ -111,6 +128,7 @@ final class ShuffleMemory {
 
     private void review() {
         poolIsFull = !inPool.tryResize(piledBytes + queuedBytes + sortingBytes + unacknowledgedBytes);
+        isCrowded = piledBytes > quarter() / 2;
         allowsScans = !isFull() && unacknowledgedBytes < Math.min(MOST_UNACKNOWLEDGED_BYTES, heapBytes / 8);
     }
 }

@@ -23,6 +23,9 @@ record SortTask(ShuffleMemory memory, RunningBackfill owner, ChunkPile pile) imp
         BatchShape shape = owner.parts.get(pile.part).rows();
         try (WorkContext work = owner.newWork()) {
             RunStore.Output run = owner.built(pile.shard).snapshot.runs().create(shape, work);
+            if (!memory.hasRoomForRuns()) {
+                run.spill();
+            }
             run.add(shape.consolidate(pile.take(shape)));
             owner.sorted(pile, run.finish());
         } finally {

@@ -41,6 +41,7 @@ final class SpillingRuns implements RunStore {
             private final List<WeightedBatch> batches = new ArrayList<>();
             private long rows;
             private long bytes;
+            private long mostBytes = MOST_HEAP_BYTES;
             private NewFile file;
             private RunFileWriter writer;
 
@@ -56,13 +57,18 @@ final class SpillingRuns implements RunStore {
                 batches.add(more);
                 rows += more.size();
                 bytes += more.heapBytes();
-                if (rows > work.sizes().bufferRows() || bytes > MOST_HEAP_BYTES) {
+                if (rows > work.sizes().bufferRows() || bytes > mostBytes) {
                     file = createFile();
                     writer = new RunFileWriter(file);
                     writer.begin(shape, work);
                     batches.forEach(writer::add);
                     batches.clear();
                 }
+            }
+
+            @Override
+            public void spill() {
+                mostBytes = 0;
             }
 
             @Override
