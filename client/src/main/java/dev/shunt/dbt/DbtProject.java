@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,7 +59,7 @@ public final class DbtProject {
     }
 
     /** The whole desired graph, given the live one. */
-    public List<SourceFile> graph(List<SourceFile> live) throws IOException {
+    public List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
         keepSchemas(WrittenDefinition.allIn(live).stream()
                 .map(WrittenDefinition::name)
                 .collect(Collectors.toSet()));
@@ -66,16 +67,18 @@ public final class DbtProject {
         requireInputs(tables);
         requireDistinctNames(tables);
         var files = new ArrayList<>(tables.files());
+        var indexes = new ModelIndexes(warnings);
         for (ManifestNode seed : ofType("seed")) {
-            files.add(ModelIndexes.after(Seeds.view(seed, fileOf(seed)), seed));
+            files.add(Seeds.view(seed, fileOf(seed)));
+            indexes.collect(seed, files.getLast());
         }
         var models = new Models(
                 nodes.values().stream().filter(ManifestNode::isRelation).toList());
-        ofType("model").stream()
-                .filter(ManifestNode::isRelation)
-                .map(model -> ModelIndexes.after(models.view(model), model))
-                .forEach(files::add);
-        return files;
+        ofType("model").stream().filter(ManifestNode::isRelation).forEach(model -> {
+            files.add(models.view(model));
+            indexes.collect(model, files.getLast());
+        });
+        return indexes.addedTo(files);
     }
 
     /** Of each table and view, by its name in Shunt. */

@@ -14,6 +14,7 @@ import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each test edits a copy of the example project. */
 class DbtProjectTest {
     private static final Path EXAMPLE = Path.of("examples/teashop");
+
+    private final List<String> warnings = new ArrayList<>();
 
     @TempDir
     Path project;
@@ -200,13 +203,35 @@ class DbtProjectTest {
                 .filteredOn(view -> view.index().isPresent())
                 .extracting(ViewDefinition::name)
                 .containsExactlyInAnyOrder("by_a", "stg_orders_customer_id_order_id_idx");
+    }
 
-        index.put("type", "hash");
-        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders.sql", "method \"hash\"");
-        index.put("unique", true);
-        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders.sql", "UNIQUE");
-        index.put("columns", "customer_id");
-        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders", "must be a list");
+    @Test
+    void anIndexThatCannotBeBuiltAsDeclaredIsNamedAndRefusesNothing() throws IOException {
+        model("stg_orders").withObject("/config").set("indexes", new ObjectMapper().readTree("""
+                [{"columns": ["order_id"], "unique": true},
+                 {"columns": ["order_id"], "type": "HASH"},
+                 {"columns": ["order_id desc"], "type": null},
+                 {"columns": ["customer_id"], "type": "hash"},
+                 {"columns": ["status"], "type": "gin"},
+                 {"columns": ["status text_pattern_ops"]},
+                 {"columns": ["(to_jsonb(status))"]},
+                 {"columns": ["missing"]},
+                 {"columns": "status"}]"""));
+
+        assertThat(graph("").views())
+                .filteredOn(view -> view.index().isPresent())
+                .extracting(ViewDefinition::name)
+                .containsExactlyInAnyOrder("stg_orders_order_id_idx", "stg_orders_customer_id_idx");
+        assertThat(warnings)
+                .allMatch(warning -> warning.contains("model stg_orders"))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains("(status)", "not built", "gin"),
+                        warning -> assertThat(warning).contains("not built", "needs a list"),
+                        warning -> assertThat(warning).contains("(order_id)", "unique is not enforced"),
+                        warning -> assertThat(warning).contains("(order_id desc)", "not built"),
+                        warning -> assertThat(warning).contains("not built", "operator class"),
+                        warning -> assertThat(warning).contains("not built", "type json"),
+                        warning -> assertThat(warning).contains("not built", "\"missing\" does not exist"));
     }
 
     @Test
@@ -244,6 +269,7 @@ class DbtProjectTest {
 
     private Graph graph(String live) throws IOException {
         Files.writeString(project.resolve("target/manifest.json"), manifest.toString());
-        return new GraphReader().read(DbtProject.inFolder(project).graph(List.of(new SourceFile("live.sql", live))));
+        return new GraphReader()
+                .read(DbtProject.inFolder(project).graph(List.of(new SourceFile("live.sql", live)), warnings::add));
     }
 }

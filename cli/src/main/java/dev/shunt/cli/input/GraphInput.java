@@ -48,6 +48,7 @@ public record GraphInput(
     }
 
     private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live) throws IOException {
-        return new GraphInput(project.folder(), project.graph(live.get()), Optional.empty(), project.tags());
+        List<SourceFile> sources = project.graph(live.get(), warning -> System.err.println("Warning: " + warning));
+        return new GraphInput(project.folder(), sources, Optional.empty(), project.tags());
     }
 }
