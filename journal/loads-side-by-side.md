@@ -24,6 +24,13 @@ We first counted cores alone. Three nodes that each saw the same three cores the
 It also sent them while any large load ran, as each table's first does. A profile showed the voters decoding longs. We blamed the large loads, mended that, and saw them still; the `FLUSH` was the main cause.
 They still go through the log within ten minutes of an `UPDATE`.
 
+## Costly rows on one shard
+The simulation confirmed the price. When rows became 30 times as costly and one of 12 nodes had them all, an acknowledged load was unseen for over 10 s, and a steady writer waited 40 s.
+Counting each file's fullest shard would not help, as it is a view that brings the rows together.
+
+So the room of the whole cluster is given only while no acknowledged write is unpublished, and nobody else has written for 2 s (`Acknowledgements`). What is committed among those rows is
+acknowledged once it shows. Beside other writers the limit is 300,000 again. A loader's connection now waits for its epoch. The first small write that meets such rows can still wait long, but has been promised nothing.
+
 ## Processor time
 20M rows of `parcels` by `shunt bench --part 1/1`, into three new nodes of 3 GB with 6 shards. Nodes and generator shared three cores of a busy machine. One run each, with each step on top of the last.
 The generator did not change, so its time shows how much the machine's speed varied: more than any one step gains.

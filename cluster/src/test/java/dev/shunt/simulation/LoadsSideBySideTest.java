@@ -71,6 +71,20 @@ class LoadsSideBySideTest {
     }
 
     @Test
+    void eachIsAnsweredThoughItsCoordinatorIsElectedAnewWhileItWaits() {
+        var loaders = new Loaders(6).started();
+
+        for (int election = 0; election < 8; election++) {
+            loaders.cluster.log.elect(loaders.cluster.log.leader().orElseThrow(), Duration.ZERO);
+            loaders.world.runFor(ofSeconds(2));
+        }
+        loaders.stopping = true;
+
+        loaders.world.runUntil("all answers", ofSeconds(30), () -> loaders.unanswered == 0);
+        assertThat(loaders.longestUnseen).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
     void theirKeysGoThroughTheLogOnlyOnceSomebodyHasReadInOrderToWrite() {
         var loaders = new Loaders(3);
         loaders.world.runFor(ofMinutes(11));
@@ -88,6 +102,8 @@ class LoadsSideBySideTest {
         private final Client.Reading basis;
         private int nextKey = 1_000;
         private long committedRows;
+        private int unanswered;
+        private boolean stopping;
         private Duration longestUnseen = Duration.ZERO;
 
         Loaders(int nodes) {
@@ -173,12 +189,16 @@ class LoadsSideBySideTest {
                             basis.publication().version()))
                     .toList();
             nextKey += LOAD_ROWS;
+            unanswered++;
             var _ = client.load(basis, orders).thenAccept(outcome -> {
                 if (outcome instanceof Outcome.Committed(CommitPoint point)) {
                     committedRows += LOAD_ROWS;
                     watch(point, world.now());
                 }
-                keepLoading(client);
+                unanswered--;
+                if (!stopping) {
+                    keepLoading(client);
+                }
             });
         }
 

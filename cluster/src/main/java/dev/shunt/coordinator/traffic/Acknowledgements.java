@@ -57,6 +57,9 @@ final class Acknowledgements {
         if (term.limits().loadedRows() > term.limits().largeLoadRows()
                 && (inBulk || (loadsWait && !expectsAWriter()))) {
             withheld.add(acknowledgement);
+            if (term.hasEnded()) {
+                abandon();
+            }
         } else {
             send(acknowledgement);
         }
