@@ -6,6 +6,7 @@ import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +35,27 @@ class ReachOfChangesTest {
                     .isSubsetOf(PlanFootprint.of(last.next(), whole, Set.of()).changed());
             last = plan;
         }
+    }
+
+    @Test
+    void anEditThatOnlyReadsDifferentlyLowersNoStoreAgain() throws IOException {
+        Workload workload = Workload.read(Path.of("examples", "larkspur"), 0, 1);
+        var planner = new Planner();
+        Plan first = planner.plan(GraphVersion.EMPTY, workload.graph(), PlannerRig.RETAINING, 1);
+        var edited = workload.changes().get(2).graph();
+
+        Plan plan = planner.plan(first.next(), edited, PlannerRig.RETAINING, first.nextFreeNumber());
+        Plan whole =
+                planner.taking(DESIGNING_ALL).plan(first.next(), edited, PlannerRig.RETAINING, first.nextFreeNumber());
+
+        assertThat(plan.next().dataflow().stores())
+                .zipSatisfy(
+                        first.next().dataflow().stores(),
+                        (store, live) -> assertThat(store).isSameAs(live));
+        assertThat(plan.tables())
+                .isNotEmpty()
+                .allSatisfy(
+                        table -> assertThat(plan.next().catalog().relations().get(table.name()))
+                                .isEqualTo(whole.next().catalog().relations().get(table.name())));
     }
 }

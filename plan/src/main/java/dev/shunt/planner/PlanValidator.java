@@ -10,8 +10,10 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.planner.wiring.Stores;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The planner's last pass, which changes nothing. It holds a plan to what the engine and the swap take for granted, so
@@ -20,6 +22,9 @@ import java.util.Map;
 final class PlanValidator {
     private final Map<StoreId, Store> earlier = new HashMap<>();
     private final Map<StoreId, Store> live;
+
+    /** Those of the earlier stores that are as they are live, with all above them. They passed when they were planned. */
+    private final Set<StoreId> unchanged = new HashSet<>();
 
     private PlanValidator(Map<StoreId, Store> live) {
         this.live = live;
@@ -32,7 +37,12 @@ final class PlanValidator {
         new PlanValidator(stores).check(plan.transition());
         var after = new PlanValidator(stores);
         after.check(next.dataflow());
-        next.catalog().relations().forEach(after::check);
+        next.catalog().relations().forEach((name, readable) -> {
+            if (!readable.equals(live.catalog().relations().get(name))
+                    || !readable.stores().allMatch(after.unchanged::contains)) {
+                after.check(name, readable);
+            }
+        });
         require(
                 plan.transition().includes(next.dataflow()),
                 "the swap",
@@ -62,7 +72,10 @@ final class PlanValidator {
 
     private void check(Dataflow dataflow) {
         for (Store store : dataflow.stores()) {
-            if (store instanceof Store.Derived derived) {
+            if (store.equals(live.get(store.id()))
+                    && Downstream.originsOf(store).allMatch(unchanged::contains)) {
+                unchanged.add(store.id());
+            } else if (store instanceof Store.Derived derived) {
                 derived.forkOf()
                         .ifPresent(origin -> require(
                                 live.get(origin) instanceof Store.Derived old && Stores.sameShape(old, derived),

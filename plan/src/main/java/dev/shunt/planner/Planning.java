@@ -7,6 +7,8 @@ import dev.shunt.algebra.IndexDefinition;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
@@ -18,6 +20,7 @@ import dev.shunt.planner.layout.ViewChange;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
@@ -41,7 +44,12 @@ import java.util.stream.Stream;
 /** One run through the planner's stages. */
 final class Planning {
     /** How a table or view is read. */
-    private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {}
+    private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {
+        Reading withChecksBoundBy(Placer placer) {
+            return new Reading(
+                    fields, edges, checks.stream().map(placer::bind).distinct().toList());
+        }
+    }
 
     /** The readings, over the blueprint's placeholders. */
     private record Designed(Blueprint blueprint, Map<String, Reading> readings) {}
@@ -96,6 +104,11 @@ final class Planning {
             Designed few = design(state, reach, reach.changed());
             if (reach.mayBeContained(few.blueprint.designs())) {
                 int firstFreeNumber = nextNumber;
+                Optional<Plan> reread = rereading(sources, state, few, reach);
+                nextNumber = firstFreeNumber;
+                if (reread.isPresent()) {
+                    return reread.get();
+                }
                 Plan plan = plan(sources, state, few, reach, reach.changed());
                 if (reach.isContained(plan)) {
                     return plan;
@@ -114,11 +127,47 @@ final class Planning {
         }
         Transition transition = placed.transition;
 
-        GraphVersion next = reach.leavingTheRest(version(sources, placed.readings, transition), reached);
+        GraphVersion next = reach.leavingTheRest(
+                version(
+                        sources,
+                        placed.readings,
+                        transition::flows,
+                        transition.after(),
+                        transition.labels(),
+                        transition.retainsAny() ? retainMillis : 0),
+                reached);
         var report = new StepsByView(live, next, transition, refreshed);
         var changes = new ArrayList<>(base.changes());
         changes.addAll(report.viewChanges());
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
+    }
+
+    /** Present if the edit changes only how some views are read. */
+    private Optional<Plan> rereading(List<SourceFile> sources, LiveState state, Designed designed, Reach reach) {
+        Set<String> changed = reach.changed();
+        if (!base.changes().isEmpty() || !base.tables().equals(live.catalog().tables())) {
+            return Optional.empty();
+        }
+        int firstFreeNumber = nextNumber;
+        Placer placer = placer(state, designed, Set.of());
+        Map<String, Reading> readings = bind(designed, changed::contains, placer);
+        return placer.rereading(edgesOf(readings), checksOf(readings)).flatMap(rereading -> {
+            var all = new LinkedHashMap<>(designed.readings);
+            all.replaceAll((_, reading) -> reading.withChecksBoundBy(placer));
+            Function<String, List<Flow>> flows = name -> changed.contains(name)
+                    ? rereading.flows().get(name)
+                    : live.catalog().relations().get(name).flows();
+            GraphVersion kept = FootprintFinder.withoutRetained(live);
+            GraphVersion next =
+                    reach.leavingTheRest(version(sources, all, flows, kept.dataflow(), kept.labels(), 0), changed);
+            return Optional.of(new Plan(
+                            StepsByView.viewChanges(live, next, rereading),
+                            live.dataflow(),
+                            next,
+                            firstFreeNumber,
+                            Map.of()))
+                    .filter(_ -> !kept.retainsPrior());
+        });
     }
 
     private Designed design(LiveState state, Reach reach, Set<String> reached) {
@@ -141,10 +190,10 @@ final class Planning {
         }
     }
 
-    private Placed place(LiveState state, Designed designed, Set<Identity> notRecomputed) {
+    private Placer placer(LiveState state, Designed designed, Set<Identity> notRecomputed) {
         List<Store.Table> tables =
                 base.tables().values().stream().map(Catalog.Writable::store).toList();
-        var placer = new Placer(
+        return new Placer(
                 state,
                 tables,
                 designed.blueprint.designs(),
@@ -153,23 +202,34 @@ final class Planning {
                 precautions.avoided(),
                 notRecomputed,
                 this::takeNumber);
-        var readings = new LinkedHashMap<>(designed.readings);
-        readings.replaceAll((_, reading) -> new Reading(
-                reading.fields,
-                placer.bind(reading.edges),
-                reading.checks.stream().map(placer::bind).distinct().toList()));
-        var readers = new LinkedHashMap<String, List<Edge>>();
-        readings.forEach((name, reading) -> readers.put(name, reading.edges));
+    }
+
+    private Placed place(LiveState state, Designed designed, Set<Identity> notRecomputed) {
+        Placer placer = placer(state, designed, notRecomputed);
+        Map<String, Reading> readings = bind(designed, _ -> true, placer);
         return new Placed(
-                readings,
-                placer.transition(
-                        readers,
-                        readings.values().stream()
-                                .flatMap(reading -> reading.checks.stream())
-                                .distinct()
-                                .toList(),
-                        edited(),
-                        retainMillis > 0));
+                readings, placer.transition(edgesOf(readings), checksOf(readings), edited(), retainMillis > 0));
+    }
+
+    private static Map<String, Reading> bind(Designed designed, Predicate<String> wanted, Placer placer) {
+        var readings = new LinkedHashMap<>(designed.readings);
+        readings.keySet().removeIf(wanted.negate());
+        readings.replaceAll((_, reading) ->
+                new Reading(reading.fields, placer.bind(reading.edges), reading.checks).withChecksBoundBy(placer));
+        return readings;
+    }
+
+    private static Map<String, List<Edge>> edgesOf(Map<String, Reading> readings) {
+        var edges = new LinkedHashMap<String, List<Edge>>();
+        readings.forEach((name, reading) -> edges.put(name, reading.edges));
+        return edges;
+    }
+
+    private static List<StoreId> checksOf(Map<String, Reading> readings) {
+        return readings.values().stream()
+                .flatMap(reading -> reading.checks.stream())
+                .distinct()
+                .toList();
     }
 
     /** The live views that go, or get another text or form. */
@@ -280,17 +340,20 @@ final class Planning {
         return readings;
     }
 
-    private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
+    private GraphVersion version(
+            List<SourceFile> sources,
+            Map<String, Reading> readings,
+            Function<String, List<Flow>> flows,
+            Dataflow dataflow,
+            List<Label> labels,
+            long retainedMillis) {
         var relations = new LinkedHashMap<String, Catalog.Readable>();
         var indexes = new HashMap<String, IndexDefinition>();
         views.forEach(view -> view.definition().index().ifPresent(index -> indexes.put(view.name(), index)));
         readings.forEach((name, reading) -> relations.put(
                 name,
                 new Catalog.Readable(
-                        reading.fields,
-                        transition.flows(name),
-                        reading.checks,
-                        Optional.ofNullable(indexes.get(name)))));
+                        reading.fields, flows.apply(name), reading.checks, Optional.ofNullable(indexes.get(name)))));
         var digests = new LinkedHashMap<String, ViewDigest>();
         views.forEach(view -> digests.put(
                 view.name(),
@@ -299,9 +362,9 @@ final class Planning {
                 live.number() + 1,
                 List.copyOf(sources),
                 new Catalog(base.tables(), relations),
-                transition.after(),
-                transition.labels(),
+                dataflow,
+                labels,
                 digests,
-                transition.retainsAny() ? retainMillis : 0);
+                retainedMillis);
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.planner.explain.Classifier;
 import dev.shunt.planner.reuse.BuildStep;
+import dev.shunt.planner.reuse.Rereading;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
@@ -121,6 +122,25 @@ final class StepsByView {
                 .map(store -> transition.viewOf(store).orElseGet(() -> tableNames.get(store)))
                 .distinct()
                 .sorted()
+                .toList();
+    }
+
+    /** For a plan without steps. */
+    static List<TableChange> viewChanges(GraphVersion live, GraphVersion next, Rereading rereading) {
+        return next.views().keySet().stream()
+                .filter(rereading.flows()::containsKey)
+                .map(name -> new Classifier.Change(
+                        name,
+                        definition(live, name),
+                        definition(next, name).orElseThrow(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        false,
+                        rereading.readAlike().contains(name),
+                        true,
+                        false))
+                .flatMap(change -> Classifier.classify(change).stream())
                 .toList();
     }
 

@@ -70,6 +70,11 @@ public final class Placer {
         return new Transition(reuse, readers, checks, edited, refreshed, retain);
     }
 
+    /** Present if these readers, which may be only some of the views, need no transition. */
+    public Optional<Rereading> rereading(Map<String, List<Edge>> readers, Collection<StoreId> checks) {
+        return Rereading.of(reuse, readers, checks);
+    }
+
     private Port bind(StoreId store, Port port) {
         return designs.containsKey(store) ? new Port(port.side(), place(store).column(port.column())) : port;
     }

@@ -129,7 +129,7 @@ public final class Transition {
         during = new Lowering(meanwhile.circuit(), running, reuse::nextNumber).dataflow();
     }
 
-    private static Set<Part> rootsOf(Map<String, List<Edge>> readers, Collection<StoreId> checks, Circuit circuit) {
+    static Set<Part> rootsOf(Map<String, List<Edge>> readers, Collection<StoreId> checks, Circuit circuit) {
         Set<Part> roots =
                 circuit.readBy(readers.values().stream().flatMap(List::stream).toList());
         checks.forEach(check -> roots.add(Part.whole(check)));

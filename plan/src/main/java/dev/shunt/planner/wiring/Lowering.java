@@ -58,6 +58,21 @@ public final class Lowering {
                 .forEach(store -> lower(store.id()));
     }
 
+    private Lowering(Circuit lifted) {
+        circuit = lifted;
+        parts = Set.of();
+        numbers = () -> {
+            throw new IllegalStateException("A reader has no fill");
+        };
+        edges = Map.of();
+        lifted.stores().forEach(store -> lowered.put(store.id(), store));
+    }
+
+    /** For more readers of the dataflow that the circuit was lifted from. */
+    public static Lowering forReadersOf(Circuit lifted) {
+        return new Lowering(lifted);
+    }
+
     public Dataflow dataflow() {
         return new Dataflow(List.copyOf(lowered.values()));
     }

@@ -8,7 +8,10 @@ import dev.shunt.expression.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Sets how many ranks each ranking shows. It keeps all of its rows anyway, and each reader filters by rank itself, so
@@ -41,6 +44,12 @@ public final class RankLimits {
         if (store instanceof Store.Ranking ranking) {
             limits.merge(store.id(), ranking.limit().orElse(ALL), Math::max);
         }
+    }
+
+    public boolean agreeWith(RankLimits others, Predicate<StoreId> isRanking) {
+        return Stream.concat(limits.keySet().stream(), others.limits.keySet().stream())
+                .filter(isRanking)
+                .allMatch(store -> Objects.equals(limits.get(store), others.limits.get(store)));
     }
 
     public void applyTo(Circuit circuit) {
