@@ -45,7 +45,8 @@ record Chunk(long piece, int size, long bytes, long unpackedBytes, SortedColumns
 
     static Chunk packed(long piece, byte[] bytes) {
         var block = new PackedColumns(bytes);
-        long unpacked = Math.max((long) Long.BYTES * block.rows() * block.width(), (long) PACKING * bytes.length);
+        long unpacked = Math.max((long) Long.BYTES * block.rows() * block.width(), (long) PACKING * bytes.length)
+                + block.prefixBytes();
         return new Chunk(piece, block.rows(), bytes.length, unpacked, block);
     }
 

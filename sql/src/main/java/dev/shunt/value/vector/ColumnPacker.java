@@ -1,10 +1,12 @@
 package dev.shunt.value.vector;
 
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
 
 /** Writes {@link PackedColumns}: one that stands alone, or a series of blocks that share their common values. */
 public final class ColumnPacker {
     private static final Object[] NO_VALUES = {};
+    private static final int LEAST_PREFIX_BYTES = 8;
 
     /** Null if each block stands alone. */
     private final CommonValues[] common;
@@ -149,17 +151,35 @@ public final class ColumnPacker {
         }
     }
 
+    /** Returns its length. A short one would not be worth joining to each text again. */
+    private static int packPrefix(Utf8Vector texts, int from, int until, ByteWriter out) {
+        long span = texts == null || until - from < 2 ? 0 : texts.sharedPrefix(null, from, until);
+        int units = (int) span < LEAST_PREFIX_BYTES ? 0 : Math.min((int) span / PackedColumns.PREFIX_UNIT, 0xFF);
+        out.writeByte(units);
+        if (units > 0) {
+            out.writeBytes(texts.bytes(), (int) (span >>> Integer.SIZE), units * PackedColumns.PREFIX_UNIT);
+        }
+        return units * PackedColumns.PREFIX_UNIT;
+    }
+
     private void packValues(Vector vector, int from, int until, ByteWriter out) {
 
         out.writeInt(until - from);
         out.skip(Integer.BYTES);
+        int lengthAt = out.size() - Integer.BYTES;
+        Utf8Vector texts = vector instanceof Utf8Vector own ? own : null;
+        int prefix = packPrefix(texts, from, until, out);
         int start = out.size();
         scratch[0] = 0;
         for (int row = from; row < until; row++) {
-            vector.write(row, out);
+            if (prefix == 0 || texts.isNull(row)) {
+                vector.write(row, out);
+            } else {
+                RowCodec.writeUtf8(out, texts.bytes(), texts.start(row) + prefix, texts.length(row) - prefix);
+            }
             scratch[row - from + 1] = out.size() - start;
         }
-        PackedColumns.INT.set(out.array(), start - Integer.BYTES, out.size() - start);
+        PackedColumns.INT.set(out.array(), lengthAt, out.size() - start);
         PackedIntegers.write(scratch, 0, until - from + 1, out);
     }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <ul>
  *   <li>a form's number: the longs, a bit for each row if some are NULL, and each row's scale if those differ;
- *   <li>{@code PLAIN}: the count and the length of the values, the values in {@link RowCodec}, and where each starts;
+ *   <li>{@code PLAIN}: the count and the length of the values, the length and bytes of a prefix that is cut off all texts, the values in {@link RowCodec}, and where each starts;
  *   <li>{@code DICTIONARY}: a code for each row, and then the distinct values in that way;
  *   <li>{@code COMMON}: codes into {@link CommonValues}, which are stored elsewhere.
  * </ul>
@@ -32,6 +32,9 @@ public final class PackedColumns implements SortedColumns {
     static final int PLAIN = 63;
     static final int HAS_NULLS = 64;
     static final int HAS_SCALES = 128;
+
+    /** The length of a prefix is stored in a byte, as so many of these. */
+    static final int PREFIX_UNIT = 2;
 
     private static final long NO_TEXT = -1;
     private static final int FEW_ROWS = 8;
@@ -83,6 +86,16 @@ public final class PackedColumns implements SortedColumns {
         return intAt(offset + Integer.BYTES);
     }
 
+    /** How many bytes its texts lack, as they share a prefix. */
+    public long prefixBytes() {
+        long total = 0;
+        for (int column = 0; column < width(); column++) {
+            open(column);
+            total += kind == PLAIN || kind == DICTIONARY ? (long) values().prefix * values().count : 0;
+        }
+        return total;
+    }
+
     private void open(int column) {
         if (column != openColumn) {
             moveTo(column);
@@ -125,6 +138,9 @@ public final class PackedColumns implements SortedColumns {
     public int compare(int column, int row, Vector other, int otherRow) {
         open(column);
         if (kind == PLAIN || kind == DICTIONARY) {
+            if (values().prefix > 0) {
+                return KeyOrder.compare(values().joined(code(null, row)), 0, other, otherRow);
+            }
             if (other instanceof Utf8Vector texts) {
                 long span = values().spanOf(code(null, row));
                 if (span != NO_TEXT) {
@@ -311,6 +327,13 @@ public final class PackedColumns implements SortedColumns {
             return until;
         }
         for (int index = from; index < until; index++) {
+            if (values.prefix > 0) {
+                Utf8Vector text = values.joined(code(rows, index));
+                if (!into.tryAddUtf8(text.bytes(), text.spans()[0])) {
+                    return index;
+                }
+                continue;
+            }
             long span = values.spanOf(code(rows, index));
             if (span == NO_TEXT || !into.tryAddUtf8(bytes, span)) {
                 if (span != NO_TEXT || values.get(code(rows, index)) != null) {
@@ -329,6 +352,7 @@ public final class PackedColumns implements SortedColumns {
         if (spans == null) {
             return false;
         }
+        byte[] texts = values.prefix == 0 ? bytes : values.join(spans);
         long[] ofRows = kind == PLAIN ? spans : new long[until - from];
         if (kind != PLAIN) {
             integers.read(null, from, until, ofRows, 0);
@@ -336,7 +360,9 @@ public final class PackedColumns implements SortedColumns {
                 ofRows[row] = spans[(int) ofRows[row]];
             }
         }
-        return into.tryAddUtf8(new Utf8Vector(bytes, ofRows), values.startOf(firstCode), values.startOf(untilCode));
+        return values.prefix > 0
+                ? into.tryAddUtf8(new Utf8Vector(texts, ofRows), 0, texts.length)
+                : into.tryAddUtf8(new Utf8Vector(texts, ofRows), values.startOf(firstCode), values.startOf(untilCode));
     }
 
     private int code(int[] rows, int index) {
@@ -351,13 +377,18 @@ public final class PackedColumns implements SortedColumns {
     /** The encoded values of the open column. */
     private final class Values {
         private final int count;
+
+        /** So many bytes, which lie before the first value, begin every text. */
+        private final int prefix;
+
         private final int first;
         private final PackedIntegers starts;
 
         Values() {
             int header = kind == PLAIN ? start : integers.end(rows());
             count = intAt(header);
-            first = header + 2 * Integer.BYTES;
+            prefix = (bytes[header + 2 * Integer.BYTES] & 0xFF) * PREFIX_UNIT;
+            first = header + 2 * Integer.BYTES + 1 + prefix;
             starts = new PackedIntegers(bytes).at(first + intAt(header + Integer.BYTES));
         }
 
@@ -390,8 +421,33 @@ public final class PackedColumns implements SortedColumns {
             return anyText ? spans : null;
         }
 
+        /** Puts the prefix before each of these texts, in a new array, to which it moves their spans. */
+        byte[] join(long[] spans) {
+            int total = 0;
+            for (long span : spans) {
+                total += span == Utf8Vector.NULL ? 0 : prefix + (int) span;
+            }
+            var joined = new byte[total];
+            for (int index = 0, at = 0; index < spans.length; index++) {
+                if (spans[index] != Utf8Vector.NULL) {
+                    int length = (int) spans[index];
+                    System.arraycopy(bytes, first - prefix, joined, at, prefix);
+                    System.arraycopy(bytes, (int) (spans[index] >>> Integer.SIZE), joined, at + prefix, length);
+                    spans[index] = Utf8Vector.span(at, prefix + length);
+                    at += prefix + length;
+                }
+            }
+            return joined;
+        }
+
+        Utf8Vector joined(int code) {
+            long span = spanOf(code);
+            long[] spans = {span == NO_TEXT ? Utf8Vector.NULL : span};
+            return new Utf8Vector(join(spans), spans);
+        }
+
         Object get(int code) {
-            return RowCodec.read(bytes, startOf(code));
+            return prefix > 0 ? joined(code).get(0) : RowCodec.read(bytes, startOf(code));
         }
     }
 }

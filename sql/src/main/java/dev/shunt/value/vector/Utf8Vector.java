@@ -104,6 +104,20 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         return sharedBytes(start(row), other, other.start(otherRow), length) == length;
     }
 
+    /** The span of the bytes with which the texts of {@code rows[from]} up to {@code rows[until]} all begin. Null stands for all rows. */
+    long sharedPrefix(int[] rows, int from, int until) {
+        int shared = MOST_TEXT_BYTES;
+        int first = -1;
+        for (int place = from; place < until && shared > 0; place++) {
+            int row = rows == null ? place : rows[place];
+            if (!isNull(row)) {
+                first = first < 0 ? start(row) : first;
+                shared = sharedBytes(first, this, start(row), Math.min(shared, length(row)));
+            }
+        }
+        return first < 0 ? 0 : span(first, shared);
+    }
+
     /** Of at most so many. */
     private int sharedBytes(int start, Utf8Vector other, int otherStart, int most) {
         for (int at = 0; at < most; at += Long.BYTES) {
@@ -129,14 +143,7 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
      * Returns whether only equal texts have equal keys.
      */
     public boolean takeSortKeys(int[] rows, int from, int until, long[] keys) {
-        int shared = MOST_TEXT_BYTES;
-        int first = -1;
-        for (int place = from; place < until && shared > 0; place++) {
-            if (!isNull(rows[place])) {
-                first = first < 0 ? start(rows[place]) : first;
-                shared = sharedBytes(first, this, start(rows[place]), Math.min(shared, length(rows[place])));
-            }
-        }
+        int shared = (int) sharedPrefix(rows, from, until);
         boolean whole = true;
         for (int place = from; place < until; place++) {
             int row = rows[place];

@@ -7,15 +7,18 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.RandomExpressions;
 import dev.shunt.expression.SampleTable;
+import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -150,6 +153,27 @@ class VectorEvaluatorTest {
                         "b AND length(t || v) > i",
                         "coalesce(t, upper(v || i))")
                 .forEach(sql -> compare(sql, 300));
+    }
+
+    @Test
+    void soDoFunctionsOfTextsInBytes() {
+        Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30)};
+        var bytes = new VectorBuilder(texts.length);
+        var encoded = new ByteReader(RowCodec.encode(texts), 1);
+        Stream.of(texts).forEach(_ -> bytes.read(encoded));
+        Vector column = bytes.build();
+        assertThat(column).isInstanceOf(Utf8Vector.class);
+        for (String sql : List.of("lower(t)", "upper(t)", "t IS NOT NULL", "lower(coalesce(t, 'None'))")) {
+            Expression expression = SampleTable.parse(sql);
+            Vector results = VectorEvaluator.of(expression).evaluate(Batch.of(texts.length, _ -> column));
+            for (int row = 0; row < texts.length; row++) {
+                Object[] values =
+                        Collections.nCopies(ROWS.getFirst().length, texts[row]).toArray();
+                assertThat(results.get(row))
+                        .as(sql)
+                        .isEqualTo(Evaluator.lenient(expression).evaluate(values));
+            }
+        }
     }
 
     @Test
