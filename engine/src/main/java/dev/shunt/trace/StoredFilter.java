@@ -1,6 +1,8 @@
 package dev.shunt.trace;
 
+import java.lang.ref.Cleaner;
 import java.lang.ref.SoftReference;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The filter of some neighbouring blocks of a run. It is read from the file only once the blocks that were read in vain have cost
@@ -10,6 +12,13 @@ import java.lang.ref.SoftReference;
 final class StoredFilter {
     /** Reading this much of a filter costs about what one probe does. */
     private static final int BYTES_PER_MISS = 2 << 10;
+
+    /** The collector takes filters back only once it has long been struggling. So beyond this, for all runs, only small ones are read. */
+    private static final long MOST_LOADED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private static final int SMALL_BYTES = 8 << 10;
+    private static final AtomicLong LOADED_BYTES = new AtomicLong();
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final Extent extent;
     private final int untilBlock;
@@ -36,12 +45,22 @@ final class StoredFilter {
         misses++;
     }
 
+    private static void count(BloomFilter filter, int bytes) {
+        if (bytes > SMALL_BYTES) {
+            LOADED_BYTES.addAndGet(bytes);
+            CLEANER.register(filter, () -> LOADED_BYTES.addAndGet(-bytes));
+        }
+    }
+
     /** Null while it is not worth reading. */
     BloomFilter get(PackedRun run) {
         SoftReference<BloomFilter> reference = loaded;
         BloomFilter filter = reference == null ? null : reference.get();
-        if (filter == null && misses >= extent.length() / BYTES_PER_MISS) {
+        if (filter == null
+                && misses >= extent.length() / BYTES_PER_MISS
+                && (extent.length() <= SMALL_BYTES || LOADED_BYTES.get() < MOST_LOADED_BYTES)) {
             filter = new BloomFilter(run.readChecked(extent));
+            count(filter, extent.length());
             loaded = new SoftReference<>(filter);
             misses = 0;
         }

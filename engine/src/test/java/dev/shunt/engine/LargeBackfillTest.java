@@ -21,10 +21,14 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +58,24 @@ class LargeBackfillTest {
 
         assertThat(epochs).isGreaterThan(2);
         assertMatchesOracle(rig, transition);
+    }
+
+    @Test
+    void smallRunsDoNotPileUpOnTheHeap() {
+        var state = new MemoryState();
+        EngineRig alone = EngineRig.seeded(1, List.of(state), 1, 2_000_000);
+        alone.write(dataflow(FACTS), each(0, 2 * ROWS, id -> row(FACTS, id, random.nextInt(ROWS), id)));
+        Dataflow transition = dataflow(FACTS, byGroup(3, FACTS), byGroup(4, FACTS));
+
+        alone.fill(transition, Long.MAX_VALUE);
+
+        long onHeap = Stream.of(3, 4)
+                .flatMap(store -> state.traces(Space.of(new StoreId(store))).values().stream())
+                .flatMap(trace -> trace.runs().stream())
+                .mapToLong(Run::heapBytes)
+                .sum();
+        assertThat(onHeap).isLessThan(1_500_000);
+        assertMatchesOracle(alone, transition);
     }
 
     private List<RowChange> writes(int groups) {

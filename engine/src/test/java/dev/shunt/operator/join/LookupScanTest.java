@@ -1,0 +1,75 @@
+package dev.shunt.operator.join;
+
+import static dev.shunt.operator.join.JoinRig.column;
+import static dev.shunt.operator.join.JoinRig.columns;
+import static dev.shunt.operator.join.JoinRig.constant;
+import static dev.shunt.operator.join.JoinRig.less;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.dataflow.Source;
+import dev.shunt.expression.Expression;
+import dev.shunt.operator.join.JoinRig.Contents;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What a backfill's scan of facts with a lookup costs. Each fact finds a row of its own in the copy. */
+class LookupScanTest {
+    private static final int FACTS = 100_000;
+
+    private final JoinRig rig = new JoinRig(Sizes.STANDARD, 64 << 20);
+    private final Contents facts = rig.table(1, 2);
+    private final Contents copy = rig.index(2, 4);
+    private final Contents referrers = rig.index(2, 4, OptionalInt.of(256));
+
+    private List<WeightedBatch> scan(Expression filter) {
+        facts.insert(FACTS, id -> new Object[] {id, 80 * partnerOf(id)});
+        copy.insert(FACTS, id -> new Object[] {0L, 80 * id, id % 100, id});
+        rig.commit();
+        var lookup = new Source.Lookup(copy.side(2, 3), columns(1), Optional.of(referrers.store.id()));
+        var source = rig.compile(new Source.LookedUp(facts.side(0, 1), List.of(lookup), filter));
+        return rig
+                .scan(source.rows(rig::current, rig.work.child("copies", 16 * FACTS)), PositionRange.ALL)
+                .toList()
+                .stream()
+                .filter(batch -> batch.size() > 0)
+                .toList();
+    }
+
+    private static long partnerOf(long fact) {
+        return fact * 7919 % FACTS;
+    }
+
+    private static long[] partnersIn(List<WeightedBatch> batches) {
+        return batches.stream()
+                .flatMapToLong(batch -> IntStream.range(0, batch.size()).mapToLong(row -> (Long) batch.get(3, row)))
+                .toArray();
+    }
+
+    @Test
+    void aCopyIsLoadedIntoSixteenBytesARowAndNeverProbed() {
+        assertThat(partnersIn(scan(Expression.TRUE)))
+                .isEqualTo(LongStream.range(0, FACTS)
+                        .map(LookupScanTest::partnerOf)
+                        .toArray());
+        assertThat(copy.keysProbed).isZero();
+    }
+
+    @Test
+    void theFewFactsThatPassAFilterComeInFullBatches() {
+        List<WeightedBatch> batches = scan(less(column(2), constant(3)));
+
+        assertThat(partnersIn(batches))
+                .isEqualTo(LongStream.range(0, FACTS)
+                        .map(LookupScanTest::partnerOf)
+                        .filter(partner -> partner % 100 < 3)
+                        .toArray());
+        assertThat(batches).hasSizeLessThan(6);
+    }
+}
