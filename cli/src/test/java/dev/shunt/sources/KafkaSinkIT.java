@@ -163,8 +163,8 @@ class KafkaSinkIT {
                 expected += 300_000;
                 assertThat(topic.catchUp()).isEqualTo(expected);
             }
-            write("DELETE FROM large_rows WHERE id = 1");
-            assertThat(topic.catchUp()).isEqualTo(expected + 1);
+            write("UPDATE large_rows SET n = n + 1 WHERE id % 2 = 0; DELETE FROM large_rows WHERE id % 2 = 1");
+            assertThat(topic.catchUp()).isEqualTo(expected + 300_000);
         }
     }
 

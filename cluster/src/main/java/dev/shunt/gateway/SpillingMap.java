@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
 /** A tree in the heap, which goes to a sorted file whenever it is full. Four files of one tier are merged into one of the next. */
@@ -72,20 +73,20 @@ final class SpillingMap implements ScratchMap {
         recent.clear();
         recentBytes = 0;
         for (long count = ++spills; count % FILES_EACH_TIER == 0; count /= FILES_EACH_TIER) {
-            SortedFile merged = merge(files.subList(0, FILES_EACH_TIER));
+            var merged = new SortedFile(scratch, merge(files.subList(0, FILES_EACH_TIER)));
             closeNewest(FILES_EACH_TIER);
             files.addFirst(merged);
         }
     }
 
-    private SortedFile merge(List<SortedFile> newestFirst) throws IOException {
+    private static SortedFile.Entries merge(List<SortedFile> newestFirst) throws IOException {
         List<SortedFile.Entries> inputs =
                 newestFirst.stream().map(SortedFile::entries).toList();
         var heads = new ArrayList<Map.Entry<byte[], byte[]>>();
         for (SortedFile.Entries input : inputs) {
             heads.add(input.next());
         }
-        return new SortedFile(scratch, () -> {
+        return () -> {
             Map.Entry<byte[], byte[]> least = null;
             for (Map.Entry<byte[], byte[]> head : heads) {
                 least = lesser(least, head);
@@ -96,7 +97,7 @@ final class SpillingMap implements ScratchMap {
                 }
             }
             return least;
-        });
+        };
     }
 
     /** Either may be null. Of equal keys it gives the newer. */
@@ -142,6 +143,26 @@ final class SpillingMap implements ScratchMap {
             throw Scratch.noRoom(e);
         }
         return least;
+    }
+
+    @Override
+    public synchronized void forEach(BiConsumer<byte[], byte[]> action) {
+        checkOpen();
+        if (files.isEmpty()) {
+            recent.forEach(action);
+            return;
+        }
+        try {
+            if (!recent.isEmpty()) {
+                spill();
+            }
+            SortedFile.Entries all = merge(files);
+            for (var entry = all.next(); entry != null; entry = all.next()) {
+                action.accept(entry.getKey(), entry.getValue());
+            }
+        } catch (IOException e) {
+            throw Scratch.noRoom(e);
+        }
     }
 
     @Override

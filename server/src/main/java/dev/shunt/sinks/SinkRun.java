@@ -181,7 +181,8 @@ final class SinkRun {
             retracted.put(key, RETRACTED);
             return;
         }
-        if (Arrays.equals(retracted.get(key), RETRACTED)) {
+        // Only the check of keys needs to know which it is, and a large map answers from its files.
+        if (present.isEmpty() || Arrays.equals(retracted.get(key), RETRACTED)) {
             retracted.put(key, SETTLED);
         } else {
             requireNew(key);
@@ -286,13 +287,11 @@ final class SinkRun {
     }
 
     private static void forEachUnsettled(ScratchMap keys, Consumer<byte[]> action) {
-        for (var entry = keys.ceiling(new byte[0]);
-                entry != null;
-                entry = keys.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
-            if (entry.getValue().length > 0) {
-                action.accept(entry.getKey());
+        keys.forEach((key, value) -> {
+            if (value.length > 0) {
+                action.accept(key);
             }
-        }
+        });
     }
 
     private static Bookmark bookmarkOf(Object[] row) {
