@@ -31,3 +31,23 @@ Resuming reads and skips the rows before it.
 ## What the tests found
 The simulation keeps a copy of every view through storms, and compares it with the model at each position. It found one bug: an output that was set aside by itself was mended
 from stores of a later group that was still set aside. The check for such reads had looked at the plan before its outputs were added.
+
+## The sink
+Its position is the metadata of a consumer group's offset, committed in the transaction of its records. A position in our own log would need a second commit, and the two could disagree.
+A first snapshot, new columns and a reset are one procedure: read the topic, and send what differs from a snapshot. So it can be cut short anywhere and repeats nothing.
+
+## Measurements
+Three nodes of 3 GB, the broker and all clients shared **three cores** of a loaded machine. Each figure is one run. The table had 2M rows of five columns, under a view of all its rows and one of 1,000 sums.
+
+| | |
+|---|---|
+| From acknowledgement to a subscriber, at 10,000 updates a second | p50 0.5 s, p99 0.86 s |
+| The same at 60,000 | p50 0.78 s, p99 1.15 s |
+| The nodes' cores at 10,000, without and with 1,000 more subscribers of the sums, who took 177 MB/s | 1.20 (1.64 while cold), and 1.55 |
+| An edit that changes 2,000 of the 2M rows | Live in 1.3 s; 2,000 records in the topic 0.4 s later |
+| A sink's first copy | 270,000 rows a second |
+| A sink, when an edit changes all 2M rows | 98,000 rows a second; then 102,000 (cold) and 136,000 |
+| `parcels` at 500,000 rows, with changelogs on six views: cores for checkpoints and merges | From 0.13 to 0.28. The cores were full in both runs, which held 1,230 and 1,500 changes a second |
+
+The last sink figure is low because the position's keys spill to files. We guessed that looking each up there was most of it, and replaced that by one pass over the files.
+It gained a third at best. The rest has not been profiled.

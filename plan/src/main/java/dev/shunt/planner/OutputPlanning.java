@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -16,6 +17,7 @@ import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +49,17 @@ final class OutputPlanning {
         this.live = live;
         this.stale = stale;
         live.dataflow().outputs().forEach(output -> liveOutputs.put(output.view(), output));
+    }
+
+    /** The outputs that a full refresh or {@code shunt rebuild} compares with their views, though those have no other state. */
+    static Set<StoreId> distrusted(GraphVersion live, Plan plan, PlanOptions options) {
+        Collection<String> views = options.fullRefresh()
+                ? plan.tables().stream().map(TableChange::name).toList()
+                : options.rebuilt().map(live::withReaders).orElse(Set.of());
+        return live.dataflow().outputs().stream()
+                .filter(output -> views.contains(output.view()))
+                .map(Store::id)
+                .collect(Collectors.toSet());
     }
 
     /** The next dataflow with outputs that read what the real ones will. */

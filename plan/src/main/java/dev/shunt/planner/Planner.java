@@ -84,8 +84,8 @@ public final class Planner {
      * @throws Refusal if the change would lose data or cannot be made safely
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
-        return withOutputs(
-                live, plan(live.withoutOutputs(), live.sources(), desired, options, firstFreeNumber), Set.of());
+        Plan plan = plan(live.withoutOutputs(), live.sources(), desired, options, firstFreeNumber);
+        return withOutputs(live, plan, OutputPlanning.distrusted(live, plan, options));
     }
 
     /** Completes a plan that was made without outputs. The {@code stale} ones have missed writes, and are to catch up. */

@@ -53,13 +53,13 @@ public final class SetAsidePlanning {
         }
         // The way back from a rebuild could lead to a version that lacks the views which were set aside.
         PlanOptions fresh = options.keepingViewsFresh();
-        Plan plan = withOutputs(planner.plan(live, live.sources(), desired, fresh, firstFreeNumber), Set.of());
+        Plan plan = withOutputs(planner.plan(live, live.sources(), desired, fresh, firstFreeNumber), Set.of(), options);
         var discarded =
                 new HashSet<>(plan.tables().isEmpty() && options.rebuilt().isEmpty() ? rebuilt : usedBy(plan));
         options.rebuilt().ifPresent(views -> discarded.addAll(DistrustedStores.of(views, live)));
         while (!discarded.isEmpty()) {
             Set<StoreId> lost = Downstream.of(discarded, List.of(whole.dataflow()));
-            plan = withOutputs(planWithout(lost, desired, fresh, firstFreeNumber), lost);
+            plan = withOutputs(planWithout(lost, desired, fresh, firstFreeNumber), lost, options);
             if (!discarded.addAll(usedBy(plan))) {
                 break;
             }
@@ -67,11 +67,13 @@ public final class SetAsidePlanning {
         return plan;
     }
 
-    /** It mends those that are lost, and those set aside whose views the plan changes anyway. */
-    private Plan withOutputs(Plan plan, Set<StoreId> lost) {
+    /** It mends those that are lost or distrusted, and those set aside whose views the plan changes anyway. */
+    private Plan withOutputs(Plan plan, Set<StoreId> lost, PlanOptions options) {
+        Set<StoreId> distrusted = OutputPlanning.distrusted(whole, plan, options);
         List<String> changed = plan.tables().stream().map(TableChange::name).toList();
         Set<StoreId> stale = whole.dataflow().outputs().stream()
                 .filter(output -> lost.contains(output.id())
+                        || distrusted.contains(output.id())
                         || (changed.contains(output.view())
                                 && groups.stream().anyMatch(group -> group.contains(output.id()))))
                 .map(Store::id)
