@@ -3,21 +3,22 @@ package dev.shunt.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi;
+import dev.shunt.codec.Sha256;
 import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -75,11 +76,47 @@ public final class BackupFolder {
         }
     }
 
+    /** Like {@link #claim}, for the nodes to write into. What an unfinished backup has left there is used again. */
+    FileBackup.Target claimForNodes(String id, Optional<Path> earlier) throws IOException {
+        if (earlier.isPresent()) {
+            new BackupFolder(earlier.get()).readChecksums();
+        }
+        if (!Files.exists(path.resolve(FileBackup.UNFINISHED)) || Files.exists(path.resolve(CHECKSUMS))) {
+            claim();
+        }
+        Files.writeString(path.resolve(FileBackup.UNFINISHED), id);
+        return new FileBackup.Target(
+                id, absolutePath(), earlier.map(other -> other.toAbsolutePath().toString()));
+    }
+
+    String absolutePath() {
+        return path.toAbsolutePath().toString();
+    }
+
+    /** Takes the runs that the nodes have written for this manifest, and deletes what they wrote for points that were lost. */
+    private void adopt(Manifest manifest) throws IOException {
+        if (!Files.readString(path.resolve(FileBackup.UNFINISHED)).equals(manifest.id())) {
+            throw new IOException("Another backup has taken over " + path);
+        }
+        manifest.copies().forEach(copy -> checksums.put(copy.file(), copy.sha256()));
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                path, "{*.run,*.part,%s,%s,%s.next}".formatted(MANIFEST, HISTORY, CHECKSUMS))) {
+            for (Path file : files) {
+                if (!checksums.containsKey(file.getFileName().toString())) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+        for (String name : checksums.keySet()) {
+            requirePresent(name);
+        }
+    }
+
     /** Closing the stream flushes the file to its disk, and notes its checksum. */
     OutputStream create(String name) throws IOException {
         var file = FileChannel.open(path.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         created.add(path.resolve(name));
-        return new DigestOutputStream(Channels.newOutputStream(file), sha256()) {
+        return new DigestOutputStream(Channels.newOutputStream(file), Sha256.digest()) {
             @Override
             public void close() throws IOException {
                 try (file) {
@@ -91,6 +128,9 @@ public final class BackupFolder {
     }
 
     void finish(Manifest manifest, MigrationApi.History history) throws IOException {
+        if (manifest.runs().isPresent()) {
+            adopt(manifest);
+        }
         write(HISTORY, Json.writeIndented(history));
         write(MANIFEST, Json.writeIndented(manifest));
         String unfinished = CHECKSUMS + ".next";
@@ -102,6 +142,7 @@ public final class BackupFolder {
         syncFolder();
         Files.move(path.resolve(unfinished), path.resolve(CHECKSUMS), StandardCopyOption.ATOMIC_MOVE);
         syncFolder();
+        Files.deleteIfExists(path.resolve(FileBackup.UNFINISHED));
     }
 
     /** Deletes the files that this object has created, and no others. */
@@ -124,9 +165,11 @@ public final class BackupFolder {
         Manifest manifest = Json.read(json, Manifest.class);
         var files = new ConcurrentLinkedQueue<>(List.of(HISTORY));
         manifest.pieces().forEach(piece -> files.add(piece.file()));
+        manifest.copies().forEach(copy -> files.add(copy.file()));
         Callable<Void> checker = () -> {
             for (String file = files.poll(); file != null; file = files.poll()) {
-                read(file);
+                requirePresent(file);
+                requireChecksum(file, Sha256.of(path.resolve(file)));
             }
             return null;
         };
@@ -136,14 +179,22 @@ public final class BackupFolder {
 
     /** Gives no byte of a file that does not match its checksum. */
     byte[] read(String name) throws IOException {
+        requirePresent(name);
+        byte[] bytes = Files.readAllBytes(path.resolve(name));
+        requireChecksum(name, Sha256.of(bytes));
+        return bytes;
+    }
+
+    private void requirePresent(String name) throws IOException {
         if (!checksums.containsKey(name) || !Files.isRegularFile(path.resolve(name))) {
             throw damaged(name + " is missing");
         }
-        byte[] bytes = Files.readAllBytes(path.resolve(name));
-        if (!HexFormat.of().formatHex(sha256().digest(bytes)).equals(checksums.get(name))) {
+    }
+
+    private void requireChecksum(String name, String found) throws IOException {
+        if (!found.equals(checksums.get(name))) {
             throw damaged(name + " does not match its checksum");
         }
-        return bytes;
     }
 
     private void readChecksums() throws IOException {
@@ -176,13 +227,5 @@ public final class BackupFolder {
 
     private IOException damaged(String how) {
         return new IOException("The backup in %s is damaged: %s.".formatted(path, how));
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("Every JDK has SHA-256", e);
-        }
     }
 }

@@ -7,7 +7,10 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,14 @@ final class Jobs {
                                 table -> table.fields().stream()
                                         .map(field -> quote(field.name()))
                                         .collect(Collectors.joining(", "))));
+    }
+
+    static long countRows(Connection connection, String table) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet count = statement.executeQuery("SELECT count(*) FROM " + quote(table))) {
+            count.next();
+            return count.getLong(1);
+        }
     }
 
     static String quote(String table) {

@@ -26,6 +26,14 @@ record LoadGate(String name, Map<String, String> columnLists) {
         return new SourceFile(name + ".sql", "CREATE TABLE %s (passed BOOLEAN PRIMARY KEY);".formatted(name));
     }
 
+    /** Begins a transaction that can commit only while the gate is there. */
+    void pass(Connection connection) throws SQLException {
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO %s VALUES (true)".formatted(name));
+        }
+    }
+
     /** Puts rows in COPY's text format into a transaction, which the caller commits. */
     void stage(Connection connection, String table, byte[] text, int start, int end) throws SQLException {
         stage(connection, table, text, start, end, false);
@@ -34,10 +42,7 @@ record LoadGate(String name, Map<String, String> columnLists) {
     /** {@code beyondLimits} lifts the limits on new rows and values.  */
     void stage(Connection connection, String table, byte[] text, int start, int end, boolean beyondLimits)
             throws SQLException {
-        connection.setAutoCommit(false);
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("INSERT INTO %s VALUES (true)".formatted(name));
-        }
+        pass(connection);
         CopyIn copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()

@@ -2,6 +2,8 @@ package dev.shunt.backup;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.FileBackup;
+import dev.shunt.client.AdminClient;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -11,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.postgresql.PGConnection;
@@ -23,6 +27,9 @@ final class PartReader implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 128 << 10;
     private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+
+    /** A part that takes longer is taken up again where it was. */
+    private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
     private final Connection connection;
     private final BackupFolder folder;
@@ -37,12 +44,29 @@ final class PartReader implements AutoCloseable {
         this.progress = progress;
     }
 
-    List<Manifest.Piece> read(Backup.Part part, Map<String, String> columnLists) throws SQLException, IOException {
-        connection.setNetworkTimeout(Runnable::run, (int) LONGEST_SILENCE.toMillis());
+    private void confineTo(Backup.Part part, Duration patience) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, (int) patience.toMillis());
         try (Statement statement = connection.createStatement()) {
             statement.execute("BEGIN");
             statement.execute("SET %s = '%s'".formatted(Backup.PART_SETTING, part.handle()));
         }
+    }
+
+    /** The rows are counted too, for the restore to check. */
+    Manifest.Runs haveCopied(Backup.Part part, Set<String> tables, FileBackup.Target target) throws SQLException {
+        confineTo(part, LONGEST_COPY);
+        FileBackup.Saved saved =
+                AdminClient.call(connection, FileBackup.SAVE_RUNS, new FileBackup.Save(target, part.handle()));
+        var rows = new TreeMap<String, Long>();
+        for (String table : tables) {
+            rows.put(table, Jobs.countRows(connection, table));
+            progress.accept(rows.get(table));
+        }
+        return new Manifest.Runs(saved.tables(), rows);
+    }
+
+    List<Manifest.Piece> read(Backup.Part part, Map<String, String> columnLists) throws SQLException, IOException {
+        confineTo(part, LONGEST_SILENCE);
         for (String table : new TreeSet<>(columnLists.keySet())) {
             CopyOut lines = connection
                     .unwrap(PGConnection.class)

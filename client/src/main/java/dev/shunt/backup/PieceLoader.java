@@ -1,17 +1,19 @@
 package dev.shunt.backup;
 
 import com.github.luben.zstd.Zstd;
+import dev.shunt.admin.FileBackup;
 import dev.shunt.client.AdminClient;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 
 /**
- * Sends files of rows until none is left. COPY replaces rows by key, so a batch whose fate is unknown is sent again, and
+ * Sends files of rows, or has a node read runs, until none is left. COPY replaces rows by key, so a batch whose fate is unknown is sent again, and
  * the {@link LoadGate} keeps its first copy from committing after the load.
  */
 final class PieceLoader implements Callable<Void> {
@@ -29,6 +31,7 @@ final class PieceLoader implements Callable<Void> {
     private final BackupFolder folder;
     private final LoadGate gate;
     private final Queue<Manifest.Piece> waiting;
+    private final Queue<FileBackup.TableRuns> waitingRuns;
     private final LongConsumer progress;
     /** Null until it is needed, and after a failure. */
     private Connection connection;
@@ -39,12 +42,14 @@ final class PieceLoader implements Callable<Void> {
             BackupFolder folder,
             LoadGate gate,
             Queue<Manifest.Piece> waiting,
+            Queue<FileBackup.TableRuns> waitingRuns,
             LongConsumer progress) {
         this.cluster = cluster;
         this.address = address;
         this.folder = folder;
         this.gate = gate;
         this.waiting = waiting;
+        this.waitingRuns = waitingRuns;
         this.progress = progress;
     }
 
@@ -53,6 +58,9 @@ final class PieceLoader implements Callable<Void> {
         try {
             for (Manifest.Piece piece = waiting.poll(); piece != null; piece = waiting.poll()) {
                 load(piece);
+            }
+            for (FileBackup.TableRuns runs = waitingRuns.poll(); runs != null; runs = waitingRuns.poll()) {
+                load(runs);
             }
             return null;
         } finally {
@@ -86,14 +94,38 @@ final class PieceLoader implements Callable<Void> {
         }
     }
 
+    private void load(FileBackup.TableRuns runs) throws SQLException, InterruptedException {
+        Optional<String> after = Optional.empty();
+        do {
+            var request = new FileBackup.Restore(folder.absolutePath(), runs, after);
+            FileBackup.Restored restored = commit(_ -> {
+                gate.pass(connected());
+                return AdminClient.call(connection, FileBackup.RESTORE_RUNS, request);
+            });
+            progress.accept(restored.rows());
+            after = restored.last();
+        } while (after.isPresent());
+    }
+
     private void send(String table, byte[] text, int start, int end) throws SQLException, InterruptedException {
+        var _ = commit(beyondLimits -> {
+            gate.stage(connected(), table, text, start, end, beyondLimits);
+            return end;
+        });
+    }
+
+    private interface Staging<T> {
+        T stage(boolean beyondLimits) throws SQLException;
+    }
+
+    private <T> T commit(Staging<T> staging) throws SQLException, InterruptedException {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         boolean beyondLimits = false;
         while (true) {
             try {
-                gate.stage(connected(), table, text, start, end, beyondLimits);
+                T staged = staging.stage(beyondLimits);
                 connection.commit();
-                return;
+                return staged;
             } catch (SQLException failure) {
                 boolean refused = !Jobs.isPassing(failure);
                 if (refused ? beyondLimits : System.nanoTime() - deadline > 0) {

@@ -16,7 +16,6 @@ import dev.shunt.security.Users;
 import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
@@ -184,10 +183,15 @@ public final class RestoreRun {
         var waiting = new ConcurrentLinkedQueue<>(manifest.pieces().stream()
                 .sorted(Comparator.comparingLong(Manifest.Piece::bytes).reversed())
                 .toList());
+        var waitingRuns = new ConcurrentLinkedQueue<>(manifest.tableRuns()
+                .sorted(Comparator.comparingLong(table -> -table.runs().stream()
+                        .mapToLong(run -> run.summary().bytes())
+                        .sum()))
+                .toList());
         var counter = new RowCounter(commentary);
         Jobs.runAll(addresses.stream()
                 .flatMap(address -> Collections.nCopies(jobsPerNode, address).stream())
-                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, counter))
+                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, waitingRuns, counter))
                 .toList());
         Jobs.runAll(List.<Callable<Void>>of(() -> {
             compareCounts(addresses.getFirst());
@@ -200,13 +204,11 @@ public final class RestoreRun {
                 Statement statement = connection.createStatement()) {
             statement.execute("FLUSH");
             for (String table : contents.tables().keySet()) {
-                try (ResultSet count = statement.executeQuery("SELECT count(*) FROM " + Jobs.quote(table))) {
-                    count.next();
-                    if (count.getLong(1) != manifest.rowsOf(table)) {
-                        throw new Refused(
-                                "The restore is unfinished: %s has %d rows, and the backup %d. Has a client written to it?"
-                                        .formatted(table, count.getLong(1), manifest.rowsOf(table)));
-                    }
+                long rows = Jobs.countRows(connection, table);
+                if (rows != manifest.rowsOf(table)) {
+                    throw new Refused(
+                            "The restore is unfinished: %s has %d rows, and the backup %d. Has a client written to it?"
+                                    .formatted(table, rows, manifest.rowsOf(table)));
                 }
             }
         }

@@ -422,14 +422,25 @@ public final class AdminClient implements AutoCloseable {
         Connection asked = connection;
         int askedNode = node;
         Thread watchdog = Thread.ofPlatform().daemon().start(() -> abortIfFrozen(asked, askedNode));
+        try {
+            return send(connection, command, json);
+        } finally {
+            watchdog.interrupt();
+        }
+    }
+
+    /** Calls a procedure once, on a connection of the caller's own. */
+    public static <Q, R> R call(Connection connection, Procedure<Q, R> procedure, Q request) throws SQLException {
+        return Json.read(send(connection, procedure.name(), Json.write(request)), procedure.reply());
+    }
+
+    private static String send(Connection connection, String command, String json) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement("CALL shunt." + command + "(?)")) {
             statement.setString(1, json);
             try (ResultSet row = statement.executeQuery()) {
                 row.next();
                 return row.getString(1);
             }
-        } finally {
-            watchdog.interrupt();
         }
     }
 

@@ -6,7 +6,7 @@ import dev.shunt.security.Users;
 import java.util.List;
 import java.util.Map;
 
-/** The requests and replies with which a backup is taken and restored. Its rows travel by COPY. */
+/** The requests and replies with which a backup is taken and restored. Its rows travel by COPY, or as a {@link FileBackup}. */
 public interface Backup {
     /** Pins a point that covers all acknowledged writes. */
     Procedure<Begin, Begun> BEGIN_BACKUP = new Procedure<>("begin_backup", Role.ADMIN, Begin.class, Begun.class);

@@ -17,7 +17,8 @@ public final class Procedures {
                     UserApi.class,
                     SourceApi.class,
                     InspectionApi.class,
-                    Backup.class)
+                    Backup.class,
+                    FileBackup.class)
             .flatMap(api -> Stream.of(api.getFields()))
             .filter(field -> field.getType() == Procedure.class)
             .map(Procedures::valueOf)

@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
@@ -214,7 +215,10 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Snapshot backupPart(String handle) {
-        var part = BackupPoints.Part.of(handle);
+        return snapshotOf(BackupPoints.Part.of(handle));
+    }
+
+    private ClusterSnapshot snapshotOf(BackupPoints.Part part) {
         LayoutCache.Version version = layouts.get(
                 LayoutCache.Name.withoutHolds(part.frontier().publication().version()));
         return new ClusterSnapshot(transport, part.frontier(), version.tablesOnly(), pins, part.shards()::contains);
@@ -258,6 +262,14 @@ public final class Gateway implements Database, Worker.Readers {
     public String administer(String command, String request) {
         if (command.equals(Backup.BEGIN_BACKUP.name())) {
             return Json.write(backups.begin(Requests.read(request, Backup.Begin.class)));
+        }
+        if (command.equals(FileBackup.SAVE_RUNS.name())) {
+            var save = Requests.read(request, FileBackup.Save.class);
+            var part = BackupPoints.Part.of(save.part());
+            try (ClusterSnapshot snapshot = snapshotOf(part)) {
+                return Json.write(
+                        new RunSaver(transport, pins::isRelieved).save(part, snapshot.catalog(), save.target()));
+            }
         }
         if (command.equals(StatusApi.PROCESS.name())) {
             return Json.write(process);

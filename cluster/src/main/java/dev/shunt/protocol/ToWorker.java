@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.admin.FileBackup;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.AddedState;
@@ -66,6 +67,8 @@ public interface ToWorker {
     Endpoint<AwaitCheckpoint, Saved> SAVED = new Endpoint<>("saved", AwaitCheckpoint.class, Saved.class);
     Endpoint<Discard, Void> DISCARD = new Endpoint<>("discard", Discard.class, Void.class);
     Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
+
+    Endpoint<CopyRuns, CopiedRuns> COPY_RUNS = new Endpoint<>("copy-runs", CopyRuns.class, CopiedRuns.class);
 
     /** Counts in the same shards as {@link #SAMPLE}. */
     Endpoint<KeyScan, KeysCounted> COUNT_KEYS = new Endpoint<>("count-keys", KeyScan.class, KeysCounted.class);
@@ -240,6 +243,13 @@ public interface ToWorker {
     }
 
     /** @param replicated the checkpoint that all the replicas which are wanted hold */
+    record CopyRuns(EpochId epoch, ShardId shard, List<StoreId> tables, FileBackup.Target target) {}
+
+    /** A table that the shard has never had a row of is left out. */
+    record CopiedRuns(Map<StoreId, CopiedTrace> tables) {}
+
+    record CopiedTrace(int width, List<FileBackup.RunCopy> runs) {}
+
     record Discard(Fence fence, ShardId shard, CheckpointId replicated) {}
 
     record Exchange(long generation, byte[] message) {}

@@ -131,6 +131,7 @@ public final class Worker {
         scans.serve(transport);
         new KeyService(epochs, threads.scans).serve(transport);
         new SampleService(epochs, threads.scans).serve(transport);
+        new BackupService(epochs, threads.scans).serve(transport);
     }
 
     /** Has the coordinator move this node's work to others. Completes, with the reason, when there is no more to wait for. */

@@ -1,5 +1,6 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.FileBackup;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
@@ -10,6 +11,7 @@ import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
+import dev.shunt.session.copy.RunLoader;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.session.transaction.RowQueues;
@@ -408,5 +410,9 @@ final class DataStatements {
             case Relation.Join join -> Stream.concat(namesIn(join.left()), namesIn(join.right()));
             case Relation.SetOperation set -> Stream.concat(namesIn(set.left()), namesIn(set.right()));
         };
+    }
+
+    FileBackup.Restored restore(FileBackup.Restore request) {
+        return RunLoader.load(request, transaction);
     }
 }

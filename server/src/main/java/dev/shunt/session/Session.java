@@ -1,6 +1,9 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.InspectionApi;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Requests;
 import dev.shunt.algebra.Field;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.security.Login;
@@ -324,6 +327,11 @@ public final class Session implements AutoCloseable {
                         .map(ValueText::format)
                         .findFirst())
                 .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be JSON text"));
+        if (call.command().equals(FileBackup.RESTORE_RUNS.name())) {
+            database.login().require(FileBackup.RESTORE_RUNS.role(), call.command());
+            return Json.write(data.restore(Requests.read(request, FileBackup.Restore.class)));
+        }
+
         // The others may be committing a step, whose outcome an interrupt would leave unknown.
         return InspectionApi.NAMES.contains(call.command())
                 ? cancellation.interruptibly(() -> database.administer(call.command(), request))

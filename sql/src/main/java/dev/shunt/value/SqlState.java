@@ -81,6 +81,7 @@ public enum SqlState {
     FIXED_SETTING("55P02"),
     QUERY_CANCELED("57014"),
     CLUSTER_UNAVAILABLE("57P03"),
+    IO_ERROR("58030"),
     /** A changelog no longer has the changes that were asked for. */
     SNAPSHOT_TOO_OLD("72000"),
     INTERNAL_ERROR("XX000");

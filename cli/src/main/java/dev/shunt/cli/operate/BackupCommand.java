@@ -9,6 +9,7 @@ import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +39,22 @@ public final class BackupCommand implements Callable<Integer> {
                     + " backup. The server keeps its log until you restore the backup or drop the copy.")
     private boolean keepSlots;
 
+    // Many times quicker than text, and it resumes. Off, as it needs a folder that all nodes share. Turn it on where
+    // they have one.
+    // See journal/file-backups.md.
+    @Option(
+            names = "--files",
+            description =
+                    "Let the nodes copy their files, in place of sending text. All must see FOLDER under the same path. If it is interrupted, run it again.")
+    private boolean files;
+
+    @Option(
+            names = "--after",
+            paramLabel = "EARLIER",
+            description =
+                    "Like --files, but link the files that this earlier backup on the same file system has already.")
+    private Optional<Path> earlier;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -45,7 +62,9 @@ public final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         long start = System.nanoTime();
         try (AdminClient client = cluster.connect()) {
-            Manifest manifest = new BackupRun(client, new BackupFolder(folder), cluster::say).take(jobs, keepSlots);
+            var run = new BackupRun(client, new BackupFolder(folder), cluster::say);
+            Manifest manifest =
+                    files || earlier.isPresent() ? run.takeFiles(jobs, keepSlots, earlier) : run.take(jobs, keepSlots);
             manifest.slots()
                     .copies()
                     .values()

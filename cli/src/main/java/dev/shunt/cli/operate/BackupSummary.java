@@ -6,7 +6,7 @@ import dev.shunt.change.Units;
 import java.util.Collection;
 import java.util.Locale;
 
-/** What backup and restore print. {@code bytes} is the size of the rows as text. */
+/** What backup and restore print. {@code bytes} is the size of the rows as text, or of their runs. */
 record BackupSummary(
         long point, long version, int tables, long rows, long bytes, Collection<String> keptSlots, double seconds) {
     static BackupSummary of(Manifest manifest, long startNanos) {

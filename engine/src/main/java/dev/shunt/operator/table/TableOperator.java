@@ -13,6 +13,7 @@ import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.Replacements;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.StoreRows;
+import dev.shunt.trace.Run;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.vector.Vector;
@@ -47,7 +48,7 @@ public final class TableOperator implements StoreOperator {
     /** What {@link #apply} takes for some writes to this table. The last of a key wins. */
     public Map<String, Trace> additions(TableWrites writes, WorkContext work) {
         WeightedBatch rows = WrittenRows.decode(writes, table);
-        var shape = new BatchShape(order, rows.columns().length, table.partitionWidth(), new Combine.KeepLatest());
+        BatchShape shape = shapeOf(rows.columns().length);
         return Map.of(PART, Trace.empty(shape).insert(rows, work));
     }
 
@@ -113,6 +114,15 @@ public final class TableOperator implements StoreOperator {
             present[place] = hasRow[keys.keyOfRow()[place]];
         }
         return present;
+    }
+
+    /** The rows in runs that were copied from a shard, the oldest first, and whose trace had so many columns. */
+    public StoreRows rows(int width, List<Run> runs) {
+        return new TableRows(table, new Trace(shapeOf(width), runs));
+    }
+
+    private BatchShape shapeOf(int width) {
+        return new BatchShape(order, width, table.partitionWidth(), new Combine.KeepLatest());
     }
 
     @Override
