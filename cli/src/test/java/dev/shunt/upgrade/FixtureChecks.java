@@ -82,8 +82,7 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
                     .as(source.getKey())
                     .isEqualTo(essenceOf(source.getValue()));
             SourceRecord record = Json.read(sources.get(source.getKey()).asText(), SourceRecord.class);
-            assertThat(record.inheritance().orElseThrow().tables())
-                    .isEqualTo(record.columnNames().keySet());
+            assertThat(record.inheritance().orElseThrow().settled()).isEmpty();
             assertThat(record.columnNames().values())
                     .as("the columns that %s need not read again", source.getKey())
                     .allMatch(Map::isEmpty);

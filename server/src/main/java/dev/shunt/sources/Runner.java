@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -221,22 +222,21 @@ final class Runner {
         }
         Catalog catalog = database.recentCatalog();
         List<Catalog.Writable> filled = toFill(record.spec());
+        Consumer<Halt> pause = halt -> pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
         try (var watch = ConnectorWatch.start(register, name, record, catalog);
                 var sink = new Sink(database, register, entry, () -> toFill(record.spec()), this::show)) {
             connector = Optional.of(watch);
             sink.claim();
             read(record, sink);
         } catch (Halt halt) {
-            pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
+            pause.accept(halt);
         } catch (SqlException clusterTrouble) {
             String why = clusterTrouble.getMessage();
-            pauseAfter(
-                    clusterTrouble.state() == SqlState.LIMIT_EXCEEDED ? Halt.stopped(why) : Halt.retrying(why),
-                    catalog);
+            pause.accept(clusterTrouble.state() == SqlState.LIMIT_EXCEEDED ? Halt.stopped(why) : Halt.retrying(why));
         } catch (RuntimeException | LinkageError bug) {
             // Left uncaught it would end this node, and then each coordinator that took over.
             LOG.error("source {} failed", name, bug);
-            pauseAfter(Halt.stopped("internal error: " + bug), catalog);
+            pause.accept(Halt.stopped("internal error: " + bug));
         }
     }
 

@@ -122,6 +122,7 @@ public final class Migrations {
     public void review() {
         Journal journal = term.state().journal();
         log.follow(journal);
+        fills.review(journal);
         spotChecks.review(journal, generations.isServing());
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         if (!swapping && journal.swapping().isEmpty()) {

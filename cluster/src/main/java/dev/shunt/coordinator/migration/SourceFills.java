@@ -89,20 +89,26 @@ final class SourceFills {
                 .toList());
     }
 
+    void review(Journal journal) {
+        filledAt.keySet().removeIf(id -> journal.running(id).isEmpty());
+        for (RunningMigration running : journal.running()) {
+            if (of(running).stream().allMatch(ColumnFill.Over.class::isInstance)) {
+                filledAt.putIfAbsent(running.migration().id(), term.ledger().committed());
+            } else {
+                filledAt.remove(running.migration().id());
+            }
+        }
+    }
+
     /** Whether the migration may swap, as far as sources go. Reads turn to the new columns at once, so those must be published. */
     boolean lets(RunningMigration running) {
-        List<ColumnFill> fills = of(running);
-        long id = running.migration().id();
-        filledAt.keySet()
-                .removeIf(other -> term.state().journal().running(other).isEmpty());
-        if (fills.isEmpty() || !fills.stream().allMatch(ColumnFill.Over.class::isInstance)) {
-            filledAt.remove(id);
-            return fills.isEmpty();
-        }
-        return term.ledger()
-                .frontierFor(running.migration().footprint())
-                .point()
-                .covers(filledAt.computeIfAbsent(id, _ -> term.ledger().committed()));
+        CommitPoint point = filledAt.get(running.migration().id());
+        return of(running).isEmpty()
+                || (point != null
+                        && term.ledger()
+                                .frontierFor(running.migration().footprint())
+                                .point()
+                                .covers(point));
     }
 
     /** For the first migration whose columns a source cannot fill. */

@@ -36,6 +36,9 @@ public final class Register {
     /** Fair, or a command would seldom get in between a busy reader's commits. */
     private final Map<String, ReentrantLock> turns = new ConcurrentHashMap<>();
 
+    /** The last that was parsed of each, as the coordinator's loop asks often while a migration waits for a source. */
+    private final Map<String, Entry> parsed = new ConcurrentHashMap<>();
+
     public Register(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
         this.database = database;
         this.sourceOffsets = sourceOffsets;
@@ -66,8 +69,13 @@ public final class Register {
 
     public Entry read(String name) {
         SourceOffset sourceOffset = sourceOffset(name);
+        return parsed.compute(
+                name, (_, last) -> last != null && last.version == sourceOffset.version() ? last : parse(sourceOffset));
+    }
+
+    private static Entry parse(SourceOffset sourceOffset) {
         return new Entry(
-                name,
+                sourceOffset.name(),
                 sourceOffset.version(),
                 Optional.of(sourceOffset.text())
                         .filter(text -> !text.isEmpty())

@@ -102,7 +102,7 @@ public final class Sink implements AutoCloseable {
     /** Present until this table's rows from an earlier release have been read again. */
     public Optional<InheritedRows> inheritedRows(Target target) {
         return record().inheritance()
-                .filter(rows -> rows.tables().contains(target.id()))
+                .filter(rows -> !rows.settled().contains(target.id()))
                 .map(_ -> inherited.computeIfAbsent(target, _ -> new InheritedRows(target, scratchMap())));
     }
 
@@ -477,25 +477,30 @@ public final class Sink implements AutoCloseable {
 
     /** Gives what is left of it after this commit, or stops the source for good if that would lose some of its rows. */
     private Optional<Inheritance> settle(Inheritance inheritance) {
-        var left = new HashSet<>(inheritance.tables());
+        var settled = new HashSet<>(inheritance.settled());
         var lost = new ArrayList<String>();
-        for (Target target : targets.values()) {
-            if (!record().spec().tables().containsKey(target.name())) {
-                left.remove(target.id());
-            } else if (batch.writes(target.table().store().id()) && left.remove(target.id())) {
+        List<Target> followed =
+                record().spec().tables().keySet().stream().map(this::target).toList();
+        for (Target target : followed) {
+            if (!settled.contains(target.id())
+                    && batch.writes(target.table().store().id())) {
+                settled.add(target.id());
                 inheritedRows(target)
                         .flatMap(rows -> rows.lostBy(batch, committed()))
                         .ifPresent(lost::add);
             }
         }
         if (lost.isEmpty()) {
-            return Inheritance.of(left);
+            return Optional.of(new Inheritance(settled, Optional.empty()))
+                    .filter(_ -> !followed.stream().map(Target::id).allMatch(settled::contains));
         }
         Halt stop = Halt.stopped("rows from an earlier release differ from the origin's, and clients may have written"
                 + " them; copy what you need to a table of your own, and run shunt reset-source to replace them: "
                 + String.join("; ", lost));
         rollBack();
-        write(record().with(Optional.of(new Inheritance(inheritance.tables(), Optional.of(stop.getMessage())))), batch);
+        write(
+                record().with(Optional.of(new Inheritance(inheritance.settled(), Optional.of(stop.getMessage())))),
+                batch);
         throw stop;
     }
 

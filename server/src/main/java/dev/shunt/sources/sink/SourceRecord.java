@@ -125,7 +125,7 @@ public record SourceRecord(
         unread.replaceAll((_, _) -> Map.of());
         var draft = new RecordDraft(this);
         draft.columnNames = unread;
-        draft.inheritance = Inheritance.of(columnNames.keySet());
+        draft.inheritance = Optional.of(Inheritance.WHOLE).filter(_ -> position.isPresent());
         return draft.finish();
     }
 
