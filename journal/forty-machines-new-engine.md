@@ -37,3 +37,7 @@ The totals and 738 invariants were right, and no read failed. `verify --sample 0
 3. **Lookups were 70% of a backfill.** With 160 shards, a shard's copy of `orders` is nearly as large as its facts. The copies no longer fitted the memory for loading them, so each fact was probed.
 4. **Estimating took 5-9 s** for each of the three large changes.
 5. **Noisy machines flapped** between slow and well, and each turn cost a return to a checkpoint.
+
+## The second question
+The first run broke the ten seconds, through barriers that are slow only between forty machines. Pacing, lookups, estimates and the moves of leaders have since been changed, and checked only in a model or on one machine.
+Do writers now keep their rate there, and does the target's size, 3 billion rows, fit these disks and this memory at all? It takes the same machines.
