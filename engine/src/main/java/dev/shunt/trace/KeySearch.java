@@ -62,12 +62,15 @@ final class KeySearch {
         block = next.columns();
         Arrays.fill(found, first, last, SortedColumns.rows(0, next.rows()));
         int part = 0;
-        while (plain
-                && part < values.length
-                && values[part] instanceof Vector.Longs wanted
-                && block.hasLongs(columnOfPart[part], wanted.form())) {
-            int column = columnOfPart[part++];
-            narrow(column, longsOf(column, next.rows(), last - first), wanted, first, last);
+        for (; plain && part < values.length; part++) {
+            int column = columnOfPart[part];
+            if (values[part] instanceof Vector.Longs wanted && block.hasLongs(column, wanted.form())) {
+                narrow(column, longsOf(column, next.rows(), last - first), wanted, first, last);
+            } else if (block instanceof PackedColumns && part < values.length - 1) {
+                narrowByComparing(part, first, last);
+            } else {
+                break;
+            }
         }
         if (part < values.length) {
             compareRest(next.run(), part, first, last);
@@ -123,6 +126,34 @@ final class KeySearch {
         }
     }
 
+    /** The same for other values. Those that lead a key often fill a block. */
+    private void narrowByComparing(int part, int first, int last) {
+        Vector wanted = values[part];
+        long lastRows = -1;
+        for (int place = first; place < last; place++) {
+            int key = candidates.indexes[place];
+            boolean goesOn = found[place] == lastRows;
+            lastRows = found[place];
+            if (goesOn && KeyOrder.compare(wanted, candidates.indexes[place - 1], wanted, key) == 0) {
+                found[place] = found[place - 1];
+            } else {
+                found[place] = findByComparing(part, key, goesOn ? end(place - 1) : start(place), end(place));
+            }
+        }
+    }
+
+    private long findByComparing(int part, int key, int from, int until) {
+        int first = firstAtLeast(0, from, until, key, part, part + 1);
+        if (first == until || compare(first, key, part, part + 1) != 0) {
+            return SortedColumns.rows(first, first);
+        }
+        return SortedColumns.rows(
+                first,
+                compare(until - 1, key, part, part + 1) == 0
+                        ? until
+                        : firstAtLeast(1, first + 1, until, key, part, part + 1));
+    }
+
     private static long find(long[] values, int from, int until, long value) {
         int first = values[from] >= value ? from : firstAbove(values, from, until, value - 1);
         if (first == until || values[first] != value) {
@@ -152,21 +183,21 @@ final class KeySearch {
             end = end(place);
             if (from < end) {
                 int guess = run.likelyRow(keys, key);
-                boolean guessed = guess >= from && guess < end && compare(guess, key, part) == 0;
-                from = guessed ? guess : firstAtLeast(0, from, end, key, part);
-                boolean present = guessed || (from < end && compare(from, key, part) == 0);
-                end = !present ? from : unique ? from + 1 : firstAtLeast(1, from + 1, end, key, part);
+                boolean guessed = guess >= from && guess < end && compare(guess, key, part, values.length) == 0;
+                from = guessed ? guess : firstAtLeast(0, from, end, key, part, values.length);
+                boolean present = guessed || (from < end && compare(from, key, part, values.length) == 0);
+                end = !present ? from : unique ? from + 1 : firstAtLeast(1, from + 1, end, key, part, values.length);
             }
             found[place] = SortedColumns.rows(from, end);
         }
     }
 
     /** Tries the first row before the middle one, as keys often follow each other. */
-    private int firstAtLeast(int comparison, int from, int until, int key, int firstPart) {
+    private int firstAtLeast(int comparison, int from, int until, int key, int firstPart, int endPart) {
         int low = from;
         int high = until;
         for (int row = from; low < high; row = (low + high) >>> 1) {
-            if (compare(row, key, firstPart) >= comparison) {
+            if (compare(row, key, firstPart, endPart) >= comparison) {
                 high = row;
             } else {
                 low = row + 1;
@@ -175,12 +206,12 @@ final class KeySearch {
         return low;
     }
 
-    private int compare(int row, int key, int firstPart) {
+    private int compare(int row, int key, int firstPart, int endPart) {
         if (!plain) {
             return order.compare(block, row, keys.encoded(), key, scratch);
         }
         int result = 0;
-        for (int part = firstPart; part < values.length && result == 0; part++) {
+        for (int part = firstPart; part < endPart && result == 0; part++) {
             result = block.compare(columnOfPart[part], row, values[part], key);
         }
         return result;
