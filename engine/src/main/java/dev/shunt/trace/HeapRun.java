@@ -16,10 +16,16 @@ import java.util.BitSet;
 
 /** A run that is one batch, as it was given. It is packed only if it lives until a checkpoint. */
 final class HeapRun extends Run {
+    /** In the units of {@link #searchCost}. A key costs a quarter, and one more if it passes the filter. */
+    private static final int COST_OF_A_SEARCH = 32;
+
     private final BatchShape shape;
     private final WeightedBatch batch;
     private final Sizes sizes;
     private final long bytes;
+
+    /** Threads may lose each other's counts. */
+    private long searchCost;
 
     /** Made at the first lookup. */
     private volatile BloomFilter filter;
@@ -109,7 +115,13 @@ final class HeapRun extends Run {
     }
 
     @Override
+    public long searchCost() {
+        return searchCost;
+    }
+
+    @Override
     int blockOf(RowOrder order, EncodedKeys bound) {
+        searchCost += COST_OF_A_SEARCH;
         return 0;
     }
 
@@ -137,6 +149,7 @@ final class HeapRun extends Run {
 
     @Override
     void narrow(RowOrder order, Candidates candidates) {
+        searchCost += COST_OF_A_SEARCH + candidates.count / 4;
         // Making a filter costs more than one search for about as many keys as there are rows, and an epoch's additions
         // see no other.
         boolean dense = filter == null && candidates.count >= batch.size() / 4 && candidates.count / 2 <= batch.size();
@@ -148,6 +161,7 @@ final class HeapRun extends Run {
             }
             candidates.count = candidates.filter(own, shape.keyWidth(), 0, candidates.count, 0);
         }
+        searchCost += candidates.count;
         Arrays.fill(candidates.blocks, 0, candidates.count, 0);
     }
 }

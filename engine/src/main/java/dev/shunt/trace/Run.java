@@ -44,6 +44,11 @@ public abstract class Run {
         return wastedReads.get();
     }
 
+    /** About what looking into it has cost its readers so far, in rows that could have been merged in that time. Only runs on the heap count it. */
+    public long searchCost() {
+        return 0;
+    }
+
     void countWastedReads(long rows) {
         wastedReads.addAndGet(rows);
     }

@@ -194,6 +194,7 @@ public class LeaderState implements ShardState {
                         : 1,
                 sizes.mergedRuns(),
                 sizes.blockRows() / 16);
+        due.removeIf(merge -> !MergePolicy.paysOnHeap(merge.runs(), sizes.mergedRuns()));
         if (!due.isEmpty()) {
             set(
                     space,

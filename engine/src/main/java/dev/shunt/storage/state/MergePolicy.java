@@ -73,6 +73,18 @@ final class MergePolicy {
     }
 
     /**
+     * The next checkpoint merges the runs on the heap anyway. So until they are many, those that are due wait until searching them one by one has cost as much
+     * as the merge. A store that is only written is spared it.
+     */
+    static boolean paysOnHeap(List<Run> runs, int mergedRuns) {
+        long balance = 0;
+        for (Run run : runs) {
+            balance += run.searchCost() + run.wastedReads() - run.rows();
+        }
+        return balance >= 0 || runs.size() >= Math.min(MOST_RUNS, mergedRuns * mergedRuns);
+    }
+
+    /**
      * A trace's first runs are due too once a quarter of their rows are retractions, or deleted rows would stay on disk. So is a run with
      * all newer ones, once reading past its retracted rows has cost what the merge would, as for the MIN of a queue.
      */

@@ -46,6 +46,24 @@ class MergePolicyTest {
         assertThat(settled(queue).storedRows()).isEqualTo(4800);
     }
 
+    @Test
+    void runsOnTheHeapWaitUntilTheyAreReadOrMany() {
+        Trace trace = Trace.empty(SHAPE);
+        for (int epoch = 0; epoch < 16; epoch++) {
+            trace = trace.insert(numbered(500 * epoch, 500 * epoch + 500, 1), work);
+        }
+        List<Run> four = trace.runs().subList(0, 4);
+        assertThat(MergePolicy.paysOnHeap(four, 4)).isFalse();
+        assertThat(MergePolicy.paysOnHeap(trace.runs(), 4)).isTrue();
+
+        for (int epoch = 0; epoch < 3; epoch++) {
+            trace.lookup(Keys.of(numbered(0, 500, 1).columns(), 500), Batches.allColumns(), work)
+                    .toList();
+        }
+
+        assertThat(MergePolicy.paysOnHeap(four, 4)).isTrue();
+    }
+
     private Trace settled(Trace trace) {
         List<Run> runs = trace.runs();
         for (int from = 0; from < runs.size() - 1; from++) {
