@@ -76,7 +76,7 @@ public final class Engine {
         this.latestGuard = new EpochGuard(WorkLimit.NONE, nodeLimit, pool);
         this.compiler = new ProgramCompiler(leaders.size(), resources.sizes());
         this.tasks = new Tasks(executor);
-        this.exchange = new Exchange(self, leaders, outbox);
+        this.exchange = new Exchange(self, leaders, outbox, resources.sizes());
         this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
         this.backfills = new Backfills(builder, shards.values());
     }

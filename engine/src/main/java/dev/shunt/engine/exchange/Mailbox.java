@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gathers the peers' messages by round. They may come early, twice or in any order, and on any thread. */
 public final class Mailbox {
+    /** @param skippedBySender only a round's hub is told of any */
+    public record Delivery(Shipment shipment, Map<NodeId, BitSet> skippedBySender) {}
+
     private final Set<NodeId> peers;
     private final NavigableMap<Round, Gathering> gatherings = new TreeMap<>();
 
@@ -28,21 +31,21 @@ public final class Mailbox {
         synchronized (this) {
             if (peers.contains(from) && message.round().compareTo(current) >= 0) {
                 Gathering gathering = gatherings.computeIfAbsent(message.round(), _ -> new Gathering());
-                if (gathering.add(from, message) && gathering.completeSenders == peers.size()) {
+                if (gathering.add(from, message) && gathering.completeSenders.cardinality() == peers.size()) {
                     completed = gathering;
                 }
             }
         }
         if (completed != null) {
-            completed.result.complete(Shipment.merge(completed.shipments));
+            completed.result.complete(new Delivery(Shipment.merge(completed.shipments), completed.skippedBySender));
         }
     }
 
     /** All that the peers send in this round. Every earlier round is forgotten. */
-    public synchronized CompletableFuture<Shipment> collect(Round round) {
+    public synchronized CompletableFuture<Delivery> collect(Round round) {
         forgetBefore(round);
         return peers.isEmpty()
-                ? CompletableFuture.completedFuture(Shipment.merge(List.of()))
+                ? CompletableFuture.completedFuture(new Delivery(Shipment.merge(List.of()), Map.of()))
                 : gatherings.computeIfAbsent(round, _ -> new Gathering()).result;
     }
 
@@ -56,11 +59,20 @@ public final class Mailbox {
     private static final class Gathering {
         private final Map<NodeId, BitSet> partsSeen = new HashMap<>();
         private final List<Shipment> shipments = new ArrayList<>();
-        private final CompletableFuture<Shipment> result = new CompletableFuture<>();
-        private int completeSenders;
+        private final CompletableFuture<Delivery> result = new CompletableFuture<>();
+        private final Map<NodeId, BitSet> skippedBySender = new HashMap<>();
+        private final BitSet completeSenders = new BitSet();
 
         /** Returns whether the message was new. */
         boolean add(NodeId from, ExchangeMessage message) {
+            if (message.isNotice()) {
+                if (completeSenders.intersects(message.skipped())) {
+                    return false;
+                }
+                completeSenders.or(message.skipped());
+                shipments.add(message.shipment());
+                return true;
+            }
             BitSet seen = partsSeen.computeIfAbsent(from, _ -> new BitSet());
             if (seen.get(message.part())) {
                 return false;
@@ -68,7 +80,8 @@ public final class Mailbox {
             seen.set(message.part());
             shipments.add(message.shipment());
             if (seen.cardinality() == message.parts()) {
-                completeSenders++;
+                completeSenders.set(from.number());
+                skippedBySender.put(from, message.skipped());
             }
             return true;
         }

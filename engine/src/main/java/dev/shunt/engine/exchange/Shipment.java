@@ -7,7 +7,7 @@ import java.util.List;
  * What is sent or received in one round.
  *
  * @param busyLevel the first level, from the round's on, at which the senders know of any work, or {@link #IDLE}. Every
- *     node hears from all, so all find the same least one, and can skip the rounds before it
+ *     node hears from all or from the hub, so all find the same least one, and can skip the rounds before it
  */
 public record Shipment(List<Parcel> parcels, int busyLevel) {
     public static final int IDLE = Integer.MAX_VALUE;
