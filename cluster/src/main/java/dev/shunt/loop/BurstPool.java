@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Runs bursts of tasks that take a few milliseconds, and of which the last holds everything up, as in each level of an epoch.
  *
- * <p>Linux often puts threads that wake together on one core, though others are idle, and moves them only some milliseconds later. So
- * each thread here sleeps on cores of its own. Once it is awake it may run anywhere. See journal/cost-of-a-write.md.
+ * <p>A fixed pool of the JDK goes round all its threads, and both that and a fork-join pool wake them one through another. Here the caller
+ * wakes each itself. See journal/cost-of-a-write.md.
  */
 public final class BurstPool implements Executor {
     private final int mostThreads;
@@ -47,17 +47,16 @@ public final class BurstPool implements Executor {
     }
 
     private void work(int number) {
-        var affinity = new Affinity();
+
         while (true) {
             Runnable task = takeOrBecomeIdle(number);
             if (task != null) {
                 run(task);
             } else {
-                affinity.keepToShare(number, threadCount());
+
                 while (isIdle(number)) {
                     LockSupport.park(this);
                 }
-                affinity.release();
             }
         }
     }
@@ -79,9 +78,5 @@ public final class BurstPool implements Executor {
 
     private synchronized boolean isIdle(int number) {
         return idle.get(number);
-    }
-
-    private synchronized int threadCount() {
-        return threads.size();
     }
 }

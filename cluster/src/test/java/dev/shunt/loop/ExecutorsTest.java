@@ -1,17 +1,11 @@
 package dev.shunt.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Phaser;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +13,6 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class ExecutorsTest {
-    private static final Path THIS_THREAD = Path.of("/proc/thread-self");
 
     private final BurstPool pool = new BurstPool(2, Urgency.BULK.daemons("burst-"));
 
@@ -43,31 +36,6 @@ class ExecutorsTest {
     }
 
     @Test
-    void threadsSleepOnCoresOfTheirOwnAndWorkOnAny() throws Exception {
-        assumeTrue(Files.exists(THIS_THREAD) && Runtime.getRuntime().availableProcessors() > 1);
-        String all = coresOf(THIS_THREAD);
-        var both = new Phaser(2);
-        List<FutureTask<Path>> tasks = Stream.generate(() -> new FutureTask<>(() -> {
-                    both.arriveAndAwaitAdvance();
-                    return THIS_THREAD.toRealPath();
-                }))
-                .limit(2)
-                .toList();
-        tasks.forEach(pool::execute);
-        for (FutureTask<Path> task : tasks) {
-            while (coresOf(task.get()).equals(all)) {
-                Thread.sleep(1);
-            }
-        }
-
-        assertThat(coresOf(tasks.getFirst().get()))
-                .isNotEqualTo(coresOf(tasks.getLast().get()));
-        assertThat(CompletableFuture.supplyAsync(() -> coresOf(THIS_THREAD), pool)
-                        .get())
-                .isEqualTo(all);
-    }
-
-    @Test
     void tasksBeyondTheLimitWaitWithoutAThread() {
         var threads = new ArrayDeque<Runnable>();
         var limited = new LimitedExecutor(threads::add, 2);
@@ -81,15 +49,5 @@ class ExecutorsTest {
 
         assertThat(threads).hasSize(2);
         assertThat(done).containsExactly(1, 3, 4, 2, 5);
-    }
-
-    private static String coresOf(Path thread) {
-        try (Stream<String> lines = Files.lines(thread.resolve("status"))) {
-            return lines.filter(line -> line.startsWith("Cpus_allowed_list"))
-                    .findFirst()
-                    .orElseThrow();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }
