@@ -36,6 +36,8 @@ final class SourceFollowUp {
     private static void awaitAlteredTables(MigrationReport migration, AdminClient client, ClusterOptions cluster) {
         List<String> altered = migration.tables().stream()
                 .filter(change -> change.action() == TableChange.Action.ALTER)
+                // What reads anything but a source is a view, which is not worth a call.
+                .filter(change -> change.readsFrom().stream().allMatch(origin -> origin.startsWith("source ")))
                 .map(TableChange::name)
                 .toList();
         var announced = new HashSet<String>();

@@ -567,7 +567,7 @@ public final class Admissions {
     /** A close look counts the keys of the joins that its samples cannot bound, once all nodes are able to. */
     private CompletableFuture<Ruling> ruleOn(
             Surveyor.Survey survey, Candidate candidate, Look look, Duration deadline) {
-        Ruling ruling = rule(candidate, survey.observations());
+        Ruling ruling = rule(candidate, look, survey.observations());
         if (ruling.scansWanted.isEmpty() || look == Look.GLANCE || !survey.complete()) {
             return CompletableFuture.completedFuture(ruling);
         }
@@ -580,9 +580,9 @@ public final class Admissions {
                         background);
     }
 
-    private Ruling rule(Candidate candidate, Observations observed) {
+    private Ruling rule(Candidate candidate, Look look, Observations observed) {
         try {
-            return SampleLimit.call(() -> forecast(candidate, observed));
+            return SampleLimit.call(() -> forecast(candidate, look, observed));
         } catch (RuntimeException failure) {
             // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
             if (!candidate.budget.isUnlimited()) {
@@ -593,8 +593,10 @@ public final class Admissions {
         }
     }
 
-    private Ruling forecast(Candidate candidate, Observations observed) {
-        var timer = new ExpressionTimer(term.loop()::processorNanos);
+    private Ruling forecast(Candidate candidate, Look look, Observations observed) {
+        ExpressionTimer timer = look == Look.GLANCE
+                ? ExpressionTimer.forAGlance(term.loop()::processorNanos)
+                : new ExpressionTimer(term.loop()::processorNanos);
         var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget, timer);
         Forecast forecast = model.forecast();
         List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());

@@ -41,6 +41,8 @@ public final class ExpressionTimer {
     /** Nor more than this of one estimate, whose later formulas mostly run the same code. */
     private static final long MOST_NANOS_TO_WARM_UP = 200_000_000;
 
+    private static final long MOST_NANOS_TO_WARM_UP_A_GLANCE = 30_000_000;
+
     private static final long MOST_NANOS_AT_ONCE = 250_000_000;
 
     /** After this, one estimate times only {@link #LEAST_BATCHES} of each sample, once. */
@@ -80,12 +82,23 @@ public final class ExpressionTimer {
     }
 
     private final LongSupplier clock;
+    private final long nanosToWarmUp;
     private long spent;
     private long metered;
 
     /** {@code clock} gives nanoseconds. If it stands still, calls are only counted. */
     public ExpressionTimer(LongSupplier clock) {
+        this(clock, MOST_NANOS_TO_WARM_UP);
+    }
+
+    private ExpressionTimer(LongSupplier clock, long nanosToWarmUp) {
         this.clock = clock;
+        this.nanosToWarmUp = nanosToWarmUp;
+    }
+
+    /** For an {@code apply} that is waiting. It errs toward too much, and no refusal rests on it. */
+    public static ExpressionTimer forAGlance(LongSupplier clock) {
+        return new ExpressionTimer(clock, MOST_NANOS_TO_WARM_UP_A_GLANCE);
     }
 
     /**
@@ -117,7 +130,7 @@ public final class ExpressionTimer {
             long took = clock.getAsLong() - start;
             double inAll = Arrays.stream(nanos).sum();
             boolean hasNothingToGain = inAll == 0 || trials.stream().allMatch(Trial::tookNoTime);
-            boolean isWarm = (double) runs * ROWS_OF_A_BATCH >= warmUpRows || spent + took > MOST_NANOS_TO_WARM_UP;
+            boolean isWarm = (double) runs * ROWS_OF_A_BATCH >= warmUpRows || spent + took > nanosToWarmUp;
             boolean isSure = isWarm && took >= PART_FOR_TIMING * rowsInQuestion * inAll;
             boolean settled = spent + took > MOST_NANOS
                     ? runs >= Math.min(count, LEAST_BATCHES)
