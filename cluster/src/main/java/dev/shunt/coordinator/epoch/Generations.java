@@ -207,7 +207,7 @@ public final class Generations {
         }
         handoverReviewedAt = term.loop().now();
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
-        if (handover.isReady() && !lead.handOverIfStopping()) {
+        if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(
                     "generation {} hands over its shards",
                     driver.workers().generation().number());

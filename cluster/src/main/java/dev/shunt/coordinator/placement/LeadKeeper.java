@@ -28,15 +28,17 @@ public final class LeadKeeper {
     }
 
     public void review() {
-        if (roster.isSlow(term.transport().self())) {
+        if (roster.isTooSlowToHandOver(term.transport().self())) {
             handOver("slow");
         }
     }
 
-    /** Says whether the lead is on its way to another node. */
-    public boolean handOverIfStopping() {
+    /** For when the next coordinator would have nothing to replay. Says whether the lead is on its way to another node. */
+    public boolean handOverIfDue() {
         if (roster.isStopping(term.transport().self())) {
             handOver("stopping");
+        } else if (roster.isSlow(term.transport().self())) {
+            handOver("slow");
         }
         return attempt.filter(transfer -> !transfer.isCompletedExceptionally()).isPresent();
     }

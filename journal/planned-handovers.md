@@ -1,0 +1,26 @@
+# A planned stop is a handover
+
+**Problem.** SIGTERM was a crash, and moving leaders back was another: each abandoned the generation, replayed the log, and cost backfills their open ranges. Reads waited meanwhile.
+So leaders did not move during a backfill at all, or at the full rate if a save took 6 s.
+
+**Design.** A generation that ends by choice ends at a checkpoint that holds all its work.
+1. Scans finish their pieces and begin no more, and the ranges are saved. Writes go on.
+2. One checkpoint takes the bulk beside the epochs. They pause only for a second one, of what they did during the first.
+3. A coordinator that is stopping hands over the Raft lead at that moment, so that there is one new generation and not two.
+4. Snapshots outlive their generation. Each node reports the shards of the latest epoch that it has, so any coordinator can send reads there until the next is published, for up to 2 s.
+5. The node exits once no read pins an epoch of it.
+
+A pause costs all views what a save takes, and a node that leads nothing costs only its share. So leaders move back at once if the last save took under 0.5 s, and accept a second more for each five that they have waited, up to 6.5 s.
+That replaces the holds on writers before a move, and `FailoverAtFullRateTest.soTheyDoIfItTakesTwiceAsLong` now passes.
+
+@@
+
+| Rejected, on paper | |
+|---|---|
+| Move only that node's shards, within the generation | The routers, the exchange and every running shuffle would have to change leaders in flight. The pause would still be one save |
+| Go on during the last save, and replay | The replay takes as long as the pause does, and its work is done twice |
+
+**Slow nodes.** On 40 machines with no fault injected, a processor's canary took 70-93 ms against 11-16 seven times in 12 minutes, in bursts of stolen time, and each cost two generations.
+Within twice the mark, a processor must now stay slow for 5 s, and then hands over. The same rule for the network failed `BusyLinkTest`, where a capped link must be found in 5 s, and was taken back.
+
+**After a crash** a `SELECT` that is alone in its transaction is run again if no byte of it has been sent. To its client it is a read that began later.
