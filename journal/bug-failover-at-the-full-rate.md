@@ -32,6 +32,19 @@ If other work then takes most of them, what has been acknowledged takes that muc
 **Writers were not served in turn (P10).** With 40 writers that offer more than the shards take, single writes waited 12 to 18 s, with these holds and without. `WriteIntake` turned a write away
 after 2 s, and when it is sent again it went to the back of the queue. It now keeps its place, and waits 5 s the next time. `manyWritersTakeTurns` fails without that.
 
+## On the new engine, with handovers
+Leaders now move back by a [handover](planned-handovers.md), also if a save takes 6 s. The referee ran `parcels` with `--faults`, 500,000 rows and seven changes, so one fault of each kind.
+Three nodes and the referee shared three cores of a busy machine. Each rate ran once, and only the first compared contents, which were right.
+
+| Changes a second | Held | Median lag | Worst lag | A replay after a fault | The first epoch on a node that has just started |
+|--:|--:|--:|--:|--:|--:|
+| 5,600 | 80% | 0.9 s | 7.5 s | 0.9-1.4 s, in the three whose logs were kept | 4.2-4.5 s |
+| 2,800 | 86% | 0.5 s | 7.7 s | 0.3-1.6 s | 3.4-5.2 s |
+
+**That misses 90% and 5 s, and spare capacity did not help.** The longest gaps are no longer replays. A restarted JVM gets its shards back before it has run the engine, and takes 4 s over an epoch that takes
+a node which was only paused 0.3-0.7 s. The next thing to try is to run the live dataflow on made-up rows in a `Sandbox` before such a node leads.
+As for the rate, each writer keeps to its node, so a third of them stand still through each fault, and the run ends 2 s after the recovery from a kill of all. How much of the loss that explains was not measured.
+
 ## A clogged link was noticed late (P49)
 **How it showed.** In the scenario `slow`, a follower whose link was capped at 500 kbit was called slow only after 9 s, and reads lacked a write for 11.2 s.
 

@@ -13,7 +13,18 @@ So leaders did not move during a backfill at all, or at the full rate if a save 
 A pause costs all views what a save takes, and a node that leads nothing costs only its share. So leaders move back at once if the last save took under 0.5 s, and accept a second more for each five that they have waited, up to 6.5 s.
 That replaces the holds on writers before a move, and `FailoverAtFullRateTest.soTheyDoIfItTakesTwiceAsLong` now passes.
 
-@@
+Three processes on three cores, with 3 million rows and 2,500 changes a second, in one run. The longest statement of a client of another node, in seconds:
+
+| | Read | Insert | Update by key | `FLUSH` | The stop took |
+|---|--:|--:|--:|--:|--:|
+| A backfill, and no restart | 0.07 | 0.09 | 0.13 | 0.15 | |
+| A node stops during it | 0.04 | 0.09 | 0.11 | 0.27 | 2.5 |
+| It takes its shards back, during it | 0.25 | 0.30 | 0.31 | 0.49 | |
+| Another stops | 0.05 | 0.07 | 0.14 | 0.38 | 1.2 |
+| The coordinator stops | 0.27 | 0.30 | 0.37 | 0.69 | 2.2 |
+| Those two take theirs back | 0.22 | 0.10 | 0.20 | 1.07 | |
+
+No statement failed, and no row was read twice. Before, on five nodes with Larkspur, a restart stopped reads for 3.1 s and failed four. `FLUSH` misses the aim of 0.5 s, above all when a JVM runs its first epoch.
 
 | Rejected, on paper | |
 |---|---|
