@@ -34,4 +34,7 @@ No statement failed, and no row was read twice. Before, on five nodes with Larks
 **Slow nodes.** On 40 machines with no fault injected, a processor's canary took 70-93 ms against 11-16 seven times in 12 minutes, in bursts of stolen time, and each cost two generations.
 Within twice the mark, a processor must now stay slow for 5 s, and then hands over. The same rule for the network failed `BusyLinkTest`, where a capped link must be found in 5 s, and was taken back.
 
-**After a crash** a `SELECT` that is alone in its transaction is run again if no byte of it has been sent. To its client it is a read that began later.
+**After a crash** a `SELECT` that is alone in its transaction is run again if it has produced no row, and no byte of it has been sent. To its client it is a read that began later.
+A scan that has had a row from a living node still fails, though that row may only be in the socket's buffer. Reading a few rows ahead would cover that.
+
+**On saturated cores** it is much worse. With five nodes, Larkspur and a compiler on three cores, `failures.py rolling` saw stops of 3-6 s, reads that waited 2-5 s in each restart, and one `40001` in five restarts, which was not traced.
