@@ -30,12 +30,16 @@ then gave only right totals. It took 72 s against a bound of 63 s, on three core
 The old rows go to a scratch file, and a row that comes again unchanged is not written.
 
 ## Figures
-`scripts/bench-sources ROWS postgres` and `kafka`: one node and its origin on three cores of a machine with a load of 40, under about 2,000 changes a second. Each was run once.
+`scripts/bench-sources ROWS postgres` and `kafka`: one node and its origin on three cores of a machine with a load of 40 to 80, under about 2,000 changes a second. Each was run once.
 
 | | Rows | First reading | New column | Worst lag meanwhile | Reset |
 |---|--:|--:|--:|--:|--:|
 | PostgreSQL | 2M | 8.3 s | 9.0 s | 0.7 s | 10.2 s |
-| Kafka | 2M | 15.9 s | 20.8 s | 1.3 s | 13.4 s |
+| PostgreSQL | 20M | 47 s | 104 s | 2.1 s | 131 s |
+| Kafka | 2M | 15.9 s | 20.8 s | 1.3 s | |
+| Kafka | 20M | 196 s | 193 s | 1.8 s | |
+
+The fills of 20M rows were estimated at 133 s and 138 s. Kafka's shared its cores with a build. The reset of 20M rows wrote none, but its scratch file makes it slower than a first reading.
 
 ## What is left
 - A table that is added to a source with a `connector` still holds up the others, and so does a widened column.
