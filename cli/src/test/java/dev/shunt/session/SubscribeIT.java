@@ -113,7 +113,7 @@ class SubscribeIT {
             CopyOut out = driver.getCopyAPI().copyOut("COPY (SUBSCRIBE plain) TO STDOUT (FORMAT csv, HEADER)");
             assertThat(line(out)).isEqualTo("shunt_position,shunt_diff,n,times");
             assertThat(line(out)).isEqualTo("snapshot,1,7,2");
-            assertThat(line(out)).matches("\\d+/\\d+,0,,");
+            assertThat(line(out)).matches("\\w+:\\d+/\\d+,0,,");
             write("DELETE FROM plain_rows WHERE id = 1");
             String line = line(out);
             for (int marks = 0; line.endsWith(",0,,") && marks < 60; marks++) {
@@ -246,7 +246,31 @@ class SubscribeIT {
         assertFails("42809", "WITH (changelog", () -> write("SUBSCRIBE named_rows"));
         assertFails("22023", "is not a position", () -> write("SUBSCRIBE named AFTER 'yesterday'"));
         assertFails("22023", "cut short", () -> write("SUBSCRIBE named AFTER 'snapshot'"));
-        assertFails("22023", "is not from the changelog", () -> write("SUBSCRIBE named AFTER '999/999999999'"));
+    }
+
+    /** A restored cluster comes to the same versions and commit points, with other rows. */
+    @Test
+    void aPositionCountsOnlyInTheChangelogThatGaveIt() throws Exception {
+        define("elder", "1 hour", "SELECT n FROM elder_rows");
+        var elder = new Mirror();
+        var younger = new Mirror();
+        try (Connection cursor = elder.subscribe(0, "elder")) {
+            elder.catchUp(cursor, "elder");
+        }
+        define("younger", "1 hour", "SELECT n FROM younger_rows");
+        try (Connection cursor = younger.subscribe(0, "younger")) {
+            younger.catchUp(cursor, "younger");
+        }
+
+        assertFails("72000", "another changelog", () -> {
+            try (Connection cursor = younger.subscribe(0, "elder")) {
+                younger.catchUp(cursor, "elder");
+            }
+        });
+        assertFails(
+                "22023",
+                "is not from the changelog",
+                () -> write("SUBSCRIBE elder AFTER '" + elder.position + "99999'"));
     }
 
     private static void define(String view, String kept, String query, String... flags) {

@@ -132,6 +132,14 @@ class KafkaSinkIT {
             declare("edited", "id", "SELECT id, n, 2 * n AS twice FROM edited_rows WHERE id > 1");
             assertThat(topic.catchUp()).isEqualTo(10);
 
+            // It misses that the columns were others for a while.
+            SINKS.clear();
+            apply();
+            define("edited", "1 hour", "SELECT id FROM edited_rows");
+            apply();
+            declare("edited", "id", "SELECT id, n, 2 * n AS twice FROM edited_rows");
+            assertThat(topic.catchUp()).isEqualTo(11);
+
             String live = GRAPH.put("edited", "CREATE TABLE edited_rows (id INT PRIMARY KEY, n INT);");
             assertThat(run("apply", "--yes").err()).contains("The sink edited writes edited");
             GRAPH.put("edited", live);

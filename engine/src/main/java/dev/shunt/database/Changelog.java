@@ -23,8 +23,12 @@ public interface Changelog extends AutoCloseable {
     @Override
     void close();
 
-    /** It has every change after {@code oldest}, up to {@code newest}. */
-    record Bounds(ChangePosition oldest, ChangePosition newest) {}
+    /**
+     * It has every change after {@code oldest}, up to {@code newest}.
+     *
+     * @param id the time of its first stamp. Another cluster's changelog, or an earlier one of the view, has other rows at the same positions
+     */
+    record Bounds(long id, ChangePosition oldest, ChangePosition newest) {}
 
     record Delta(ChangePosition position, long weight, Object[] row) {}
 

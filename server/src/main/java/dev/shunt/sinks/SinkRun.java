@@ -15,6 +15,7 @@ import dev.shunt.planner.wiring.Uniqueness;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.subscription.Bookmark;
 import dev.shunt.subscription.Feeds;
+import dev.shunt.subscription.OtherChangelogException;
 import dev.shunt.subscription.Subscription;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -117,6 +118,10 @@ final class SinkRun {
                 sendPosition(changes);
                 rest(changes);
             }
+        } catch (OtherChangelogException _) {
+            mark = Optional.empty();
+            commit();
+            throw Halt.restarting("its view's changelog has begun again");
         } finally {
             present.ifPresent(KeySet::close);
         }

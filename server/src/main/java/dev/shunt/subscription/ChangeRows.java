@@ -10,6 +10,7 @@ final class ChangeRows implements RowCursor {
     private final Changelog log;
     private final Changelog.Cursor changes;
     private final Optional<Bookmark> after;
+    private final long id;
     private final ChangePosition newest;
 
     /** The one whose mark is still to come, or null. */
@@ -25,13 +26,14 @@ final class ChangeRows implements RowCursor {
     ChangeRows(Changelog log, Optional<Bookmark> after) {
         this.log = log;
         this.after = after;
+        id = log.bounds().orElseThrow().id();
         newest = log.bounds().orElseThrow().newest();
         changes = after.map(Bookmark::firstUnread).map(log::changesFrom).orElseGet(log::rows);
     }
 
-    static Object[] mark(ChangePosition position, int columns) {
+    static Object[] mark(Bookmark bookmark, int columns) {
         var row = new Object[Subscription.VALUES + columns];
-        row[Subscription.POSITION] = position.toString();
+        row[Subscription.POSITION] = bookmark.toString();
         row[Subscription.DIFF] = 0L;
         return row;
     }
@@ -47,11 +49,11 @@ final class ChangeRows implements RowCursor {
                 ChangePosition reached = open == null ? newest : open;
                 open = null;
                 ended = reached.equals(newest);
-                return mark(reached, log.fields().size());
+                return mark(new Bookmark(id, reached, 0), log.fields().size());
             }
             if (open == null) {
                 open = change.position();
-                prefix = open + "+";
+                prefix = new Bookmark(id, open, 0) + "+";
                 given = 0;
             }
             copiesLeft--;

@@ -1,7 +1,6 @@
 package dev.shunt.subscription;
 
 import dev.shunt.algebra.Field;
-import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.Database;
 import dev.shunt.query.operator.MemoryAllowance;
@@ -35,7 +34,7 @@ final class Feed implements Runnable {
     private static final int PAGE_BYTES = 256 << 10;
 
     /** What the changelog was last seen to be. */
-    record News(List<Field> fields, ChangePosition newest) {}
+    record News(List<Field> fields, Bookmark newest) {}
 
     private record Kept(SharedRows rows, long bytes, long sinceNanos) {}
 
@@ -110,11 +109,12 @@ final class Feed implements Runnable {
                 return news.filter(last -> last.fields.equals(log.fields()));
             }
             Changelog.Bounds bounds = log.bounds().get();
+            Bookmark newest = Bookmark.endOf(bounds);
             news.map(News::newest)
                     .filter(last ->
-                            subscribers.size() > 1 && last.covers(bounds.oldest()) && !last.covers(bounds.newest()))
+                            subscribers.size() > 1 && last.position().covers(bounds.oldest()) && !last.covers(newest))
                     .ifPresent(last -> keep(log, last));
-            return Optional.of(new News(log.fields(), bounds.newest()));
+            return Optional.of(new News(log.fields(), newest));
         } catch (SqlException failure) {
             return failure.state() == SqlState.SERIALIZATION_FAILURE ? news : Optional.empty();
         } catch (RuntimeException bug) {
@@ -124,12 +124,12 @@ final class Feed implements Runnable {
     }
 
     /** Keeps nothing if there is too much. */
-    private void keep(Changelog log, ChangePosition last) {
+    private void keep(Changelog log, Bookmark last) {
         var pages = new ArrayList<Kept>();
         var page = new ArrayList<Object[]>();
         long total = 0;
         long bytes = 0;
-        try (var rows = new ChangeRows(log, Optional.of(new Bookmark(last, 0)))) {
+        try (var rows = new ChangeRows(log, Optional.of(last))) {
             for (Object[] row = rows.next(); row != null; row = rows.next()) {
                 page.add(row);
                 bytes += MemoryAllowance.sizeOf(row);

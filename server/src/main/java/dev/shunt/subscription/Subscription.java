@@ -99,7 +99,7 @@ public final class Subscription implements AutoCloseable {
         return atMark
                 && feed.news()
                         .filter(news -> news.fields().equals(fields)
-                                && Bookmark.parse(bookmark).position().covers(news.newest()))
+                                && Bookmark.parse(bookmark).covers(news.newest()))
                         .isPresent()
                 && own == null;
     }
@@ -154,7 +154,7 @@ public final class Subscription implements AutoCloseable {
         if (own == null && !shared.hasNext()) {
             requireWholeSnapshot();
             if (isCaughtUp()) {
-                return ChangeRows.mark(Bookmark.parse(bookmark).position(), fields.size());
+                return ChangeRows.mark(Bookmark.parse(bookmark), fields.size());
             }
             sharedPage().ifPresentOrElse(page -> shared = page.rows().iterator(), this::beginOwnRead);
         }

@@ -122,7 +122,8 @@ public final class ShardChangelog {
             traces.remove(expired.trace);
             oldest = expired.last;
         }
-        var next = new Head(new Changelog.Bounds(oldest, stamp.position()), stamp.checkpoint());
+        long id = head.map(old -> old.bounds.id()).orElse(stamp.atMillis());
+        var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint());
         state.put(Space.of(output.id()), traces);
         state.note(Space.of(output.id()), Codec.encode(new Note(next, segments)));
     }
