@@ -16,24 +16,34 @@ SHAPES, KEEPS = (5, 7, 9, 11, 17, 19, 23, 29), (7, 11, 13, 17, 19, 23)
 
 
 class Analysts:
-    def __init__(self, fleet, record, seed):
+    def __init__(self, fleet, record, seed, views):
         self.fleet, self.record, self.chance = fleet, record, random.Random(f"{seed} analysts")
         self.live = dict.fromkeys(record.families, graph.FIRST)
         self.stamps, self.folders = itertools.count(1), itertools.count()
         self.threads, self.working = [], False
-        self.more_sql = ""
+        self.views, self.more_sql = views, ""
 
     def folder(self, versions):
         folder = os.path.join(self.fleet.folder, f"graph-{next(self.folders)}")
         os.makedirs(folder)
         with open(os.path.join(folder, "graph.sql"), "w") as file:
-            file.write(graph.tables(self.record.periods) + self.more_sql + "".join(graph.views(*each) for each in versions.items()))
+            file.write(graph.tables(self.record.periods) + self.more_sql + "".join(self.views(*each) for each in versions.items()))
         return folder
 
     def create(self, versions):
-        code, output = self.fleet.run("apply", self.folder(versions), "--yes", timeout=PATIENCE)
+        self.set_up(self.folder(versions))
+
+    def declare(self, settings):
+        """Applies a shunt.toml."""
+        folder = self.folder(self.live)
+        with open(os.path.join(folder, "shunt.toml"), "w") as file:
+            file.write(settings)
+        self.set_up(folder)
+
+    def set_up(self, folder):
+        code, output = self.fleet.run("apply", folder, "--yes", timeout=PATIENCE)
         if code != 0:
-            raise RuntimeError(f"the first apply exits with {code}: {output}")
+            raise RuntimeError(f"the apply that sets the scenario up exits with {code}: {output}")
 
     def command(self, *arguments, timeout=PATIENCE):
         """Runs it again after exit 5, as the contract says. Gives the code, the JSON, and the number of tries."""

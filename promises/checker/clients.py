@@ -104,8 +104,8 @@ class Clients:
             connection.close()
 
     def note(self, node, who, error):
-        if error.pgcode:
-            self.record.errors.append((now(), node, who, error.pgcode, str(error).splitlines()[0]))
+        errors = self.record.errors if error.pgcode else self.record.broken_connections
+        errors.append((now(), node, who, error.pgcode, str(error).partition("\n")[0]))
 
     # Reading
 

@@ -26,11 +26,14 @@ class Fleet(Cluster):
         if isolated:
             self.mark_links()
 
+    def host(self, node):
+        return f"host{node}"
+
     def command(self, node):
         peers = range(self.peers_known[node])
         return [self.launchers.get(node, self.launcher), "node", "--dir", self.node_folder(node), "--id", str(node),
                 "--cluster", "promises", "--founders", str(self.founders), "--shards", str(self.shards), "--memory", self.memory,
-                "--hosts", ",".join(f"host{p}" for p in peers), "--peers", ",".join(f"127.0.0.1:{self.port + p}" for p in peers)]
+                "--hosts", ",".join(map(self.host, peers)), "--peers", ",".join(f"127.0.0.1:{self.port + p}" for p in peers)]
 
     def start(self, node, *flags):
         command = [*self.command(node), *flags]
@@ -39,9 +42,9 @@ class Fleet(Cluster):
                                                     group=FIRST_GROUP_ID + node if self.isolated else None)
         say(f"start {node}")
 
-    def kill(self, *nodes):
+    def kill(self, *nodes, **options):
         self.killed.update(self.processes[node] for node in nodes if self.is_running(node))
-        super().kill(*nodes)
+        super().kill(*nodes, **options)
 
     def stop(self):
         self.watching = False

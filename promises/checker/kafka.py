@@ -82,12 +82,7 @@ def kafka(stage):
     fleet, clients, analysts = stage.open(["ranked_a"], a=4)
     record, turn, going = stage.record, threading.Lock(), [True]
     analysts.more_sql = feed.SQL
-    folder = analysts.folder(analysts.live)
-    with open(os.path.join(folder, "shunt.toml"), "w") as file:
-        file.write(broker.declaration())
-    code, output = fleet.run("apply", folder, "--yes")
-    if code != 0:
-        raise RuntimeError(f"the source's apply exits with {code}: {output}")
+    analysts.declare(broker.declaration())
 
     def streaming(status):
         return [source["state"] for source in status["sources"]] == ["streaming"]

@@ -1,4 +1,5 @@
 """Scenarios of what an operator does to a cluster under load: add and drain nodes, upgrade, fill disks, back up and restore."""
+import glob
 import os
 import shutil
 import subprocess
@@ -214,21 +215,33 @@ def full_disks(stage):
 
 def restores(stage):
     """Backups amid migrations, a COPY and a kill. Each is restored into a new cluster, and judged as a flushed read of the old one."""
+    back_up_and_restore(stage, ["P56"], lambda earlier: [])
+
+
+def file_restores(stage):
+    """The same with `backup --files`. The second backup follows the first, by `--after`."""
+    back_up_and_restore(stage, ["P56", "P93"], lambda earlier: ["--after", earlier[-1][0]] if earlier else ["--files"])
+
+
+def back_up_and_restore(stage, promises, flags_after):
     fleet, clients, analysts = stage.open(FAMILIES, a=6)
     analysts.keep_changing(TEAMS)
     backups = []
 
     def back_up():
         folder, began = os.path.join(fleet.folder, f"backup-{len(backups)}"), now()
-        if expect(stage, ["P56"], (0,), "backup", folder):
-            backups.append((folder, dict(began=began, flushed=began, ended=now())))
+        if expect(stage, promises, (0,), "backup", folder, *flags_after(backups)):
+            backups.append((folder, dict(began=began, flushed=began, ended=now(), restored=promises)))
     stage.aim()
     with stage.phase("a backup beside a COPY"):
         stage.finish(background(Slab(clients, "a", 4).copy, 0), background(back_up))
     stage.aim()
+    leader, folder = stage.roles()[0], os.path.join(fleet.folder, f"backup-{len(backups)}")
     backing_up = background(back_up)
-    wait_until(lambda: not backing_up.is_alive() or os.path.isdir(os.path.join(fleet.folder, f"backup-{len(backups)}")), 20, pause=0.02)
-    stage.crash("kill the coordinator, during a backup", stage.roles()[0], down=2)
+    wait_until(lambda: not backing_up.is_alive() or set(glob.glob("*", root_dir=folder)) - {"UNFINISHED"}, 60, pause=0.002)
+    if os.path.exists(os.path.join(folder, "SHA256SUMS")):
+        stage.miss("the backup ended before the kill")
+    stage.crash("kill the coordinator, during a backup", leader, down=2)
     stage.finish(backing_up)
     must(stage, ["P56"], len(backups) == 2, "a backup failed")
     analysts.working = False
@@ -239,6 +252,7 @@ def restores(stage):
     target = new_cluster(stage, nodes=1, shards=3)
     refuse_damaged_copies(stage, target, backups[0][0])
     restore(stage, target, *backups[0])
+    shutil.rmtree(backups[0][0])  # The second must be whole by itself.
     target = new_cluster(stage, nodes=3, shards=5)
     interrupt_restore(target, backups[1][0], target.coordinator())
     restore(stage, target, *backups[1])
@@ -294,7 +308,7 @@ def restore(stage, target, backup, times):
                 parts = stage.clients.statement(target.connect(0).cursor(), wanted)
             except psycopg2.Error:
                 return False
-            stage.record.reads.append(dict(times, node=0, parts=parts, restored=True))
+            stage.record.reads.append(dict(times, node=0, parts=parts))
             return True
         stage.record.check(["P56"], wait_until(read, 60) is not None, "the restored cluster cannot be read")
     target.stop()

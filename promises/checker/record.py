@@ -19,6 +19,9 @@ class Record:
         self.checks = []  # (promises, held, time, words): what is judged on the spot
         self.joined, self.left = {}, {}  # node -> when, for those that were added or drained
         self.feed, self.feed_reads = [], []  # the transactions sent to Kafka, and the reads of their views
+        self.copies = []  # for each subscriber, its copy's checksums at each mark
+        self.sunk_view = self.topic = None  # the view that has a sink, and for each key the values that its topic got
+        self.broken_connections = []  # (time, node, who, None, message)
         self.accounts, self.attempts = {}, []  # user -> the changes made to it; and what users tried to do
         self.converted_at_millis = 0  # by the wall clock: the upgrade that converts folders starts unfinished migrations over
         self.exercised = Counter()

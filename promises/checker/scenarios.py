@@ -31,11 +31,11 @@ class Stage:
         self.old_launcher, self.closed = old_launcher, False
         self.misses = []
 
-    def open(self, families=ROW_LEVEL, nodes=3, new_fleet=Fleet, **periods):
+    def open(self, families=ROW_LEVEL, nodes=3, new_fleet=Fleet, views=graph.views, **periods):
         """A period is 997 groups of 20 rows."""
         self.record = Record(families, periods or dict(a=15))
         self.fleet = new_fleet(self.harness, self.record, nodes, self.isolated).found()
-        self.clients, self.analysts = Clients(self.fleet, self.record, self.seed), Analysts(self.fleet, self.record, self.seed)
+        self.clients, self.analysts = Clients(self.fleet, self.record, self.seed), Analysts(self.fleet, self.record, self.seed, views)
         self.analysts.create({})
         self.clients.load()
         self.analysts.create(self.analysts.live)
@@ -80,13 +80,24 @@ class Stage:
         say(f"MISSED {why}")
         self.misses.append(why)
 
-    @contextmanager
-    def phase(self, name, excused=(), safety=(), timing=(), stops=()):
-        """The excused nodes owe no service from now until the cluster calls itself healthy again. All others do."""
+    def begin(self, name, excused, safety=(), timing=(), stops=()):
         say(f"== {name}")
         fault = dict(name=name, began=now(), ended=NEVER, excused=set(excused), safety=list(safety), timing=list(timing),
                      stops=stops, no_majority=[])
         self.record.faults.append(fault)
+        return fault
+
+    @contextmanager
+    def excusing(self, name, *nodes):
+        """Within a fault, these nodes too owe no service for a while."""
+        fault = self.begin(name, nodes)
+        yield
+        fault["ended"] = now()
+
+    @contextmanager
+    def phase(self, name, excused=(), safety=(), timing=(), stops=()):
+        """The excused nodes owe no service from now until the cluster calls itself healthy again. All others do."""
+        fault = self.begin(name, excused, safety, timing, stops)
         self.fleet.harmed |= fault["excused"]
         yield fault
         healthy = self.fleet.when(lambda status: status.get("healthy"), 120)
