@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
@@ -17,6 +20,7 @@ import dev.shunt.topology.Peer;
 import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WriteIntakeTest {
@@ -37,5 +41,19 @@ class WriteIntakeTest {
 
         assertThat(new WriteIntake(term, null, null, null).submit(part).exceptionNow())
                 .hasMessageContaining("Novelty needs feature level " + Format.FIRST_FEATURE_LEVEL);
+    }
+
+    @Test
+    void aTermThatHasEndedWithholdsNoAnswer() {
+        Ledger ledger = new CoordinatorService(null).ledger();
+        var limits = new Limits(1, 1, 1, 1, 10, 100);
+        var term = new LeaderTerm(
+                1, new Surroundings(null, null, null, ledger, null, limits, null, null, null, null, null), () -> {});
+        var answer = new CompletableFuture<WriteResult>();
+        term.end();
+
+        new Acknowledgements(term).sendOrWithhold(new CommitPoint(1), true, limits.loadedRows(), false, answer);
+
+        assertThat(answer).isCompletedExceptionally();
     }
 }
