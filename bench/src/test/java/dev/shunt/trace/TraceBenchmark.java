@@ -161,7 +161,7 @@ public final class TraceBenchmark {
     }
 
     private Run write(BatchShape shape, BatchCursor batches) {
-        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, () -> {}));
+        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, false, () -> {}));
         file.begin(shape, work);
         for (WeightedBatch batch = batches.next(); batch != null; batch = batches.next()) {
             file.add(batch);

@@ -33,9 +33,13 @@ public final class FileMaker {
 
     /** The file stays for as long as the pin, which is the caller's to close even if this fails. */
     NewFile create(Consumer<Pin> keeper, CheckedFiles.Action beforeWrite) {
+        return create(keeper, false, beforeWrite);
+    }
+
+    NewFile create(Consumer<Pin> keeper, boolean temporary, CheckedFiles.Action beforeWrite) {
         String name = prefix + "-" + count.incrementAndGet() + ".runs";
         keeper.accept(replica.pin(name));
-        return new NewFile(replica.checked(), name, beforeWrite);
+        return new NewFile(replica.checked(), name, temporary, beforeWrite);
     }
 
     CompletableFuture<?> sendAhead(RunFile file) {

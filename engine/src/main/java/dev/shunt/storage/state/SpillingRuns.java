@@ -88,7 +88,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private NewFile createFile() {
-        NewFile file = files.create(pins, resources::checkRoomForTheLog);
+        NewFile file = files.create(pins, !sendsAhead, resources::checkRoomForTheLog);
         unfinished.add(file);
         if (closed) {
             file.close();

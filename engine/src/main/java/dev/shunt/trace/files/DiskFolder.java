@@ -3,6 +3,7 @@ package dev.shunt.trace.files;
 import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -48,9 +50,18 @@ public final class DiskFolder implements Folder {
 
     @Override
     public Output create(String name) throws IOException {
+        return create(name, FlushedAsItGrows::new);
+    }
+
+    @Override
+    public Output createTemporary(String name) throws IOException {
+        return create(name, stream -> stream);
+    }
+
+    private Output create(String name, Function<FileOutputStream, OutputStream> pacing) throws IOException {
         forget(name);
         var stream = new FileOutputStream(path().resolve(name).toFile());
-        var paced = new FlushedAsItGrows(stream);
+        OutputStream paced = pacing.apply(stream);
         return new Output() {
             @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {

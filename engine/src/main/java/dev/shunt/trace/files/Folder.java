@@ -20,6 +20,11 @@ public interface Folder {
     /** Replaces any file of this name. */
     Output create(String name) throws IOException;
 
+    /** The same for a file that will mostly be deleted before it need reach the disk. */
+    default Output createTemporary(String name) throws IOException {
+        return create(name);
+    }
+
     /** @throws java.nio.file.NoSuchFileException if there is none */
     long size(String name) throws IOException;
 

@@ -25,11 +25,15 @@ public final class NewFile implements AutoCloseable {
     private RunFile finished;
 
     /** The caller has pinned the name. {@code beforeWrite} may refuse a write. */
-    public NewFile(CheckedFiles files, String name, CheckedFiles.Action beforeWrite) {
+    public NewFile(CheckedFiles files, String name, boolean temporary, CheckedFiles.Action beforeWrite) {
         this.files = files;
         this.name = name;
         this.beforeWrite = beforeWrite;
-        output = CheckedFiles.call(name, () -> files.folder().create(name));
+        output = CheckedFiles.call(
+                name,
+                () -> temporary
+                        ? files.folder().createTemporary(name)
+                        : files.folder().create(name));
     }
 
     /** Where the checksums of a file's pages begin. */
