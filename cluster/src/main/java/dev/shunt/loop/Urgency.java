@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public enum Urgency {
     /** Somebody is waiting for the little that the thread has to do. */
-    PROMPT(Duration.ofNanos(500_000), 0),
+    PROMPT(Duration.ofNanos(100_000), 0),
     /** Zero stands for the system's usual turn. */
     BULK(Duration.ZERO, 0),
     /** It takes the cores that epochs leave, and about a quarter of one that an epoch wants too. */

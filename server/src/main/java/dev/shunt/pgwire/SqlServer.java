@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,10 @@ public final class SqlServer implements AutoCloseable {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
     private static final Duration ACCEPT_BACKOFF = Duration.ofMillis(100);
 
+    /** A virtual thread is woken through two others. Beyond so many connections, its small stack matters more. */
+    private static final int MOST_PLATFORM_THREADS = 32;
+
+    private final Semaphore platformThreads = new Semaphore(MOST_PLATFORM_THREADS);
     private final InetSocketAddress address;
     private final Reception reception;
     private final OpenConnections roster;
@@ -81,12 +86,27 @@ public final class SqlServer implements AutoCloseable {
         }
     }
 
+    private void startThreadFor(Socket socket) {
+        String name = "sql-" + socket.getPort();
+        if (platformThreads.tryAcquire()) {
+            Thread.ofPlatform().daemon().name(name).start(() -> {
+                try {
+                    serve(socket);
+                } finally {
+                    platformThreads.release();
+                }
+            });
+        } else {
+            Thread.ofVirtual().name(name).start(() -> serve(socket));
+        }
+    }
+
     private void acceptAll() {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
                 if (roster.arrive(socket)) {
-                    Thread.ofVirtual().name("sql-" + socket.getPort()).start(() -> serve(socket));
+                    startThreadFor(socket);
                 } else {
                     socket.close();
                 }

@@ -1,5 +1,5 @@
 /**
- * Version 3 of PostgreSQL's wire protocol, with one blocking virtual thread for each connection. A client that reads
+ * Version 3 of PostgreSQL's wire protocol, with one blocking thread for each connection. A client that reads
  * slowly blocks that thread, which then stops pulling rows. What the statements mean is left to {@code session}.
  */
 package dev.shunt.pgwire;

@@ -16,7 +16,7 @@ public final class ThreadTimes {
             "epochs", "shard-|worker",
             "merges", "merge-",
             "checkpoints", "replica-",
-            "sessions", "ForkJoinPool|.*Poller",
+            "sessions", "sql|ForkJoinPool|.*Poller",
             "scans", "background-",
             "transport", "transport",
             "log", "log|node",

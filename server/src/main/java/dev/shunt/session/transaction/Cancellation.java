@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * cluster or computes rows: elsewhere that would close its socket, or leave the outcome of a commit unknown.
  */
 public final class Cancellation {
-    /** Connections run on virtual threads, which nothing preempts. A few long queries would keep all others waiting. */
+    /** Connections may run on virtual threads, which nothing preempts. A few long queries would keep all others waiting. */
     @SuppressWarnings("ThreadPriorityCheck")
     private final QuerySupervisor supervisor = new QuerySupervisor(MemoryAllowance.OF_PROCESS, Thread::yield);
 
