@@ -66,6 +66,10 @@ final class EpochDriver {
     private boolean unsent;
     private Optional<Twins> twins = Optional.empty();
     private Duration writesTakenAt;
+
+    /** No write that is still to be computed is older, unless an epoch was full. */
+    private Duration uncomputedSince;
+
     private boolean busy = true;
     private boolean caughtUp;
 
@@ -113,6 +117,7 @@ final class EpochDriver {
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
         writesTakenAt = term.loop().now();
+        uncomputedSince = writesTakenAt;
     }
 
     GenerationWorkers workers() {
@@ -138,6 +143,12 @@ final class EpochDriver {
     /** Only a checkpoint lessens the debt, so nobody waits while none can be taken. */
     boolean holdsWriters() {
         return caughtUp && debt.holdsWriters(timeForWaitingWrites(), term.loop().now()) && checkpoints.canBeDurable();
+    }
+
+    boolean isOverdue() {
+        return pace.isOverdue(
+                term.ledger().rowsAfter(point) - term.ledger().unpublishedFiledRows(),
+                term.loop().since(uncomputedSince));
     }
 
     boolean hasBuilt(RunningMigration running) {
@@ -354,6 +365,7 @@ final class EpochDriver {
     private void finish(Ledger.Work work, List<EpochReport> reports) {
         Stretch writes = work.writes();
         point = writes.end();
+        uncomputedSince = writesTakenAt;
         this.failures.epochEnded();
         busy = false;
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();

@@ -190,9 +190,10 @@ public final class Generations {
         return deferred;
     }
 
-    /** Whether more writes would make a failover take too long. */
+    /** Whether more writes would show too late, or make a failover take too long. */
     public boolean holdsWriters() {
-        return running.filter(EpochDriver::holdsWriters).isPresent();
+        return running.filter(EpochDriver::isOverdue).isPresent()
+                || running.filter(EpochDriver::holdsWriters).isPresent();
     }
 
     /** Whether its backfills are done, though perhaps no checkpoint holds that yet. */

@@ -29,6 +29,9 @@ public final class Pace {
     /** After an epoch that took far too long, one quick one says little. */
     private static final int EPOCHS_OF_CAUTION = 8;
 
+    /** Room for more than the first epochs' rows rests on what rows have been costing, which a lag like this puts in doubt. */
+    private static final Duration LONGEST_LAG = Duration.ofSeconds(3);
+
     private final Limits limits;
     private final TrafficMeter meter;
     private final LoadPace loads;
@@ -94,6 +97,11 @@ public final class Pace {
         return Math.min(
                 2 * epochRows,
                 recovering ? Math.max(UNPUBLISHED_ROWS_DURING_RECOVERY, MOST_GROWTH * usualRows) : Long.MAX_VALUE);
+    }
+
+    /** Whether writers should wait though no epoch has ended that would say so. */
+    boolean isOverdue(long uncomputedRows, Duration lag) {
+        return uncomputedRows >= 2 * FIRST_EPOCH_ROWS && lag.compareTo(LONGEST_LAG) >= 0;
     }
 
     /** A large load's rows are kept apart, or their cost would be taken for that of the other writers'. */

@@ -22,6 +22,7 @@ class PaceTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private long waiting = 10_000;
     private long heldBack;
+    private long mostUncomputed;
     private double lastSeconds;
 
     @Test
@@ -57,6 +58,7 @@ class PaceTest {
         assertThat(heldBack).isZero();
     }
 
+    /** The lag is over 3 s then, so they are held for a part of each epoch. */
     @Test
     void barriersThatStaySlowDoNotStarveWriters() {
         run(20, 0.5, CHEAP);
@@ -65,7 +67,7 @@ class PaceTest {
 
         run(200, 1.5, CHEAP);
 
-        assertThat(heldBack / (200 * 1.5 * RATE)).isLessThan(0.2);
+        assertThat(heldBack / (200 * 1.5 * RATE)).isLessThan(0.35);
     }
 
     @Test
@@ -80,24 +82,37 @@ class PaceTest {
     void rowsThatBecomeCostlyDoNotPassForBarriers(double row) {
         run(20, 0.8, CHEAP);
 
-        run(5, 0.05, row);
+        run(4, 0.05, row);
         assertThat(lastSeconds).isLessThan(2.5);
         run(40, 0.05, row);
 
         assertThat(lastSeconds).isBetween(0.7, 1.5);
+        assertThat(mostUncomputed / RATE)
+                .as("seconds of writes that were let in")
+                .isLessThan(3.1);
     }
 
     private void run(int epochs, double fixed, double row) {
         for (int epoch = 0; epoch < epochs; epoch++) {
             long rows = Math.min(waiting, pace.rowsToTake(waiting));
+            double gathered = lastSeconds;
             lastSeconds = (fixed + row * rows) * random.nextDouble(0.8, 1.2);
             long offered = (long) (RATE * lastSeconds);
-            long taken = Math.clamp(pace.unpublishedRows(false) - waiting, 0, offered);
+            long taken = 0;
+            while (taken < offered
+                    && waiting + taken < pace.unpublishedRows(false)
+                    && !pace.isOverdue(waiting + taken, ofSeconds(gathered + taken / RATE))) {
+                taken = Math.min(offered, taken + 1_000);
+            }
+            mostUncomputed = Math.max(mostUncomputed, waiting + taken);
             heldBack += offered - taken;
             waiting += taken - rows;
             pace.observe(
-                    Duration.ofNanos((long) (lastSeconds * 1e9)),
-                    new Stretch(List.of(), rows, 0, CommitPoint.START, true, Optional.empty()));
+                    ofSeconds(lastSeconds), new Stretch(List.of(), rows, 0, CommitPoint.START, true, Optional.empty()));
         }
+    }
+
+    private static Duration ofSeconds(double seconds) {
+        return Duration.ofNanos((long) (seconds * 1e9));
     }
 }
