@@ -28,7 +28,7 @@ All but the last table are single runs on a busy machine, where repeats differed
 | 5 | Rows wait until a peer's message has up to 256 KB. A stored source's changes are not sorted | Not measured. With 40 nodes a message had about 10 KB, by arithmetic |
 | 6 | Small runs on the heap are counted, and crowded piles are packed | A node of 768 MB died in the first build of 60M rows. It now builds 40M in 103 s, a third of the speed with 8 GB. 60M was not tried again |
 | 7 | The prefix that a block's texts share is stored and sent once | `nexmark` at 2M rows on three nodes: peak disk from 7.7 GB to 2.6, the first build from 46 s to 28, change 04 from 11 s to 6 |
-| 8 | Large Bloom filters take at most an eighth of the heap | Not measured. That small node spent most of change 05 collecting garbage, with 3,800 filters loaded |
+| 8 | Large Bloom filters take at most an eighth of the heap | Not enough. That small node had spent over 90 s of change 05 collecting garbage, with 3,800 filters loaded. It now takes 46 s, and the first build 74. But the collector still takes four fifths of the later changes, and the run was stopped in change 11 |
 
 The generator's texts are all a prefix and a number, which flatters step 7. It does nothing for prose. LZ4 would, but a probe would then have to unpack a block's whole column; that was not built.
 
