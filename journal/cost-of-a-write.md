@@ -39,8 +39,14 @@ machine overlaps misses. The shards take 42-50 µs. Probes are under half of tha
 | Runs on the heap are merged only once reading them has cost as much. Those merges and the checkpoints' of `nexmark`; `parcels` gains nothing | 4.5 s | 3.5 |
 
 ## Many shards and nodes
-With 256 shards on three nodes of two cores, an epoch of 50 rows of `larkspur` took a node 54-71 ms of processor time, against 27-37 with 16 shards.
-It lasted 100-200 ms against 50-80, and up to 1 s during a checkpoint. So "at most twice" holds for its processor time, and not for its length. These were not timed again on free cores.
+Three nodes of two cores took 200 rows a second of `larkspur`, on five cores that were free at the start. The aim is that 256 shards take at most twice the epoch of 16. **The median meets it, and the mean does not.**
+
+| After the changes below; one run each | 16 shards | 256 |
+|---|--:|--:|
+| An epoch on a node, median / mean / worst, ms | 56 / 59 / 111 | 88 / 132 / 544 |
+| Its processor time there, ms | 32 | 66 |
+| A checkpoint, ms | 89 | 462 |
+| First build, 100,000 rows, s | 10.5 | 28.5 |
 
 | Cause | Change | Before | After |
 |---|---|--:|--:|
@@ -61,6 +67,8 @@ On the shards' threads, a write costs 24-29 µs in `nexmark`, and 10 in a freigh
 | Whether a district is remote | 0.16 | 0.11 |
 | A shipper's account manager | 0.03 | 0.05 |
 | A depot's region | 0.03 | 0.03 |
+
+At 500,000 rows on overloaded cores, the same six took 0.26, 1.36, 0.61, 0.14, 0.08 and 0.06 s in the release, and 0.21, 0.65, 0.35, 0.15, 0.07 and 0.05 now. The last three differ only by noise.
 
 ## What failed, and wrong guesses
 - **Affinity.** The slowest shard of each level needs 55 ms in all, but the levels take 90, as threads that wake together often share a core. In a small test on busy cores, pinning them while they
