@@ -33,12 +33,14 @@ class FileBackupIT {
     private static final String GRAPH = """
             CREATE TABLE notes (%s, id BIGINT, author TEXT, PRIMARY KEY (author, id)%s);
             CREATE TABLE keyless (n INT, price NUMERIC, ratio DOUBLE PRECISION, seen TIMESTAMP, span INTERVAL, body TEXT);
+            CREATE TABLE converted (id INT PRIMARY KEY, %s);
             CREATE TABLE unused (id INT PRIMARY KEY);
             CREATE MATERIALIZED VIEW totals AS SELECT author, count(*) AS n FROM notes GROUP BY 1;
             """;
     private static final List<String> READS = List.of(
             "SELECT author, added, count(*), sum(id), min(note), max(note) FROM notes GROUP BY 1, 2 ORDER BY 1, 2",
             "SELECT n, price, ratio, seen, span, md5(body) FROM keyless ORDER BY 1",
+            "SELECT * FROM converted ORDER BY 1",
             "SELECT * FROM totals ORDER BY 1");
 
     @TempDir
@@ -52,12 +54,20 @@ class FileBackupIT {
     @BeforeAll
     static void start() throws SQLException {
         original = LocalCluster.start(shared, 3);
-        original.apply(GRAPH.formatted("dropped INT, note TEXT", ""));
+        original.apply(GRAPH.formatted("dropped INT, note TEXT", "", "n INT, day DATE"));
+        execute("INSERT INTO converted VALUES (1, 5, '2024-03-01'), (2, NULL, NULL)");
         execute("INSERT INTO notes SELECT 1, md5(n::text), n, 'é' || n % 3 FROM generate_series(1, 800000) n");
         execute("""
                 INSERT INTO keyless VALUES (1, -12.500, 'NaN', '2024-03-01 01:02:03.000004', '1 year -2 days', repeat('x', 2000000)),
                     (2, NULL, '-0', NULL, NULL, ''), (2, NULL, '-0', NULL, NULL, '')""");
-        original.apply(GRAPH.formatted("note TEXT", ", added INT DEFAULT 7"), "--allow-data-loss");
+        original.apply(
+                GRAPH.formatted(
+                        "note TEXT", ", added INT DEFAULT 7", "n NUMERIC(12, 2), day TIMESTAMP, late INT DEFAULT 3"),
+                "--allow-data-loss");
+        execute("INSERT INTO converted VALUES (3, 1.25, '2024-03-02 01:00', NULL)");
+        original.apply(GRAPH.formatted(
+                "note TEXT", ", added INT DEFAULT 7", "n NUMERIC(14, 4), day TIMESTAMP, late DOUBLE PRECISION"));
+        execute("INSERT INTO converted VALUES (4, 1.2345, NULL, 0.5)");
         execute("DELETE FROM notes WHERE id % 1000 = 0");
     }
 

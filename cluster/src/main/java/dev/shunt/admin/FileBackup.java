@@ -2,6 +2,7 @@ package dev.shunt.admin;
 
 import dev.shunt.security.Role;
 import dev.shunt.trace.RunSummary;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,7 +34,10 @@ public interface FileBackup {
     record TableRuns(String table, List<Column> columns, int width, List<RunCopy> runs) {}
 
     /** @param missingValue what it is in rows that were written before it was added: a row of one value, in Base64 */
-    record Column(String name, int slot, String missingValue) {}
+    record Column(String name, int slot, String missingValue, Optional<Former> former) {}
+
+    /** Where a column was before its values changed their form. Rows that have not been written since still have it there. */
+    record Former(Column column, Type convertedTo) {}
 
     record RunCopy(String file, String sha256, RunSummary summary) {}
 

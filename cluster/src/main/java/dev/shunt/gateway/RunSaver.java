@@ -13,6 +13,7 @@ import dev.shunt.value.RowCodec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -43,12 +44,19 @@ record RunSaver(Transport transport, Predicate<NodeId> isRelieved) {
     private static List<FileBackup.Column> columnsOf(Catalog.Writable table) {
         var columns = new ArrayList<FileBackup.Column>();
         for (ColumnDefinition column : table.definition().columns()) {
-            int slot = table.slots().get(columns.size());
-            byte[] missing = RowCodec.encode(
-                    new Object[] {table.store().missingValues().get(slot).value()});
-            columns.add(new FileBackup.Column(
-                    column.name(), slot, Base64.getEncoder().encodeToString(missing)));
+            columns.add(columnIn(table.slots().get(columns.size()), column.name(), table));
         }
         return columns;
+    }
+
+    private static FileBackup.Column columnIn(int slot, String name, Catalog.Writable table) {
+        byte[] missing = RowCodec.encode(
+                new Object[] {table.store().missingValues().get(slot).value()});
+        Optional<FileBackup.Former> former = table.conversions().stream()
+                .filter(conversion -> conversion.toSlot() == slot)
+                .findFirst()
+                .map(conversion ->
+                        new FileBackup.Former(columnIn(conversion.fromSlot(), name, table), conversion.toType()));
+        return new FileBackup.Column(name, slot, Base64.getEncoder().encodeToString(missing), former);
     }
 }

@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.builtin.Casts;
 import dev.shunt.operator.table.TableOperator;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.write.RowEncoder;
@@ -30,6 +31,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Writes the rows of a backup's runs into a transaction, a piece at a time. They go by their keys, so the cluster may have other shards. */
 public final class RunLoader implements AutoCloseable {
@@ -74,7 +76,7 @@ public final class RunLoader implements AutoCloseable {
                 .toList();
         Store.Table original = asItWas(table, columns);
         var slots = new BitSet();
-        columns.forEach(column -> slots.set(column.slot()));
+        columns.stream().flatMap(RunLoader::withFormers).forEach(column -> slots.set(column.slot()));
         var order = new RowOrder(original.keyColumns().stream()
                 .<RowOrder.Part>map(slot -> new RowOrder.Key(slot, false, false))
                 .toList());
@@ -95,7 +97,7 @@ public final class RunLoader implements AutoCloseable {
         for (WeightedBatch batch; (batch = cursor.next()) != null; ) {
             for (int row = 0; row < batch.size(); row++) {
                 for (int column = 0; column < values.length; column++) {
-                    values[column] = batch.get(columns.get(column).slot(), row);
+                    values[column] = valueOf(columns.get(column), batch, row);
                 }
                 RowChange change = encoder.restored(values);
                 if (lastBatch != null
@@ -113,6 +115,21 @@ public final class RunLoader implements AutoCloseable {
         return new FileBackup.Restored(rows, Optional.empty());
     }
 
+    private static Object valueOf(FileBackup.Column column, WeightedBatch batch, int row) {
+        Object value = batch.get(column.slot(), row);
+        if (value != null || column.former().isEmpty()) {
+            return value;
+        }
+        FileBackup.Former former = column.former().get();
+        Object old = valueOf(former.column(), batch, row);
+        return old == null ? null : Casts.cast(old, former.convertedTo());
+    }
+
+    private static Stream<FileBackup.Column> withFormers(FileBackup.Column column) {
+        return Stream.concat(
+                Stream.of(column), column.former().stream().flatMap(former -> withFormers(former.column())));
+    }
+
     private static FileBackup.Column saved(String name, FileBackup.TableRuns rows) {
         return rows.columns().stream()
                 .filter(column -> column.name().equals(name))
@@ -127,12 +144,11 @@ public final class RunLoader implements AutoCloseable {
         int slots = 1 + columns.stream().mapToInt(FileBackup.Column::slot).max().orElseThrow();
         var missing = new ArrayList<>(Collections.nCopies(slots, new Expression.Constant(null, Type.TEXT)));
         for (int column = 0; column < columns.size(); column++) {
-            Object value = RowCodec.decode(
-                    Base64.getDecoder().decode(columns.get(column).missingValue()))[0];
-            missing.set(
-                    columns.get(column).slot(),
-                    new Expression.Constant(
-                            value, table.definition().columns().get(column).type()));
+            Type type = table.definition().columns().get(column).type();
+            withFormers(columns.get(column)).forEach(saved -> {
+                Object value = RowCodec.decode(Base64.getDecoder().decode(saved.missingValue()))[0];
+                missing.set(saved.slot(), new Expression.Constant(value, type));
+            });
         }
         List<Integer> key = table.store().keyColumns().stream()
                 .map(slot -> columns.get(table.slots().indexOf(slot)).slot())
