@@ -28,6 +28,12 @@ hands its runs to the successor. The copy also gives snapshots exactly at a posi
 A position can have hundreds of millions of rows. Each row carries its number in an order that does not depend on who leads a shard, so any row's position can be given back.
 Resuming reads and skips the rows before it.
 
+## Whose position it is
+A position was first only a version and a commit point, and the manual said to take a new snapshot after a restore. But a client that reconnects by itself cannot know of one.
+A restored cluster refused `2/5` only until it had come that far itself. The copy then had the rows 1 to 5 and 103, and the view 1 and 100 to 103.
+The cluster's id would have mended that, but not a second case: a sink that missed a new column and its revert took the new changelog for its own, expired one, and stopped.
+So a position names its changelog, by the time of the first stamp. All shards have that already, and a successor inherits it. A vouch that gives up a recorded checkpoint is still not noticed.
+
 ## What the tests found
 The simulation keeps a copy of every view through storms, and compares it with the model at each position. It found one bug: an output that was set aside by itself was mended
 from stores of a later group that was still set aside. The check for such reads had looked at the plan before its outputs were added.

@@ -181,6 +181,7 @@ class SubscribeIT {
             define("edited", "1 hour", "SELECT id, least(n, 25) AS n FROM edited_rows WHERE id > 1", "--hold");
             write("INSERT INTO edited_rows VALUES (4, 40)");
             assertThat(mirror.catchUp(cursor, "edited")).containsExactly("+4 40");
+            assertFails("42809", "subscribe to the live view", () -> write("SUBSCRIBE held.edited"));
             assertThat(cluster.shunt("promote").exit()).isZero();
             assertThat(mirror.catchUp(cursor, "edited"))
                     .containsExactlyInAnyOrder("-1 10", "-3 30", "-4 40", "+3 25", "+4 25");

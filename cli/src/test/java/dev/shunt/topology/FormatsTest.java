@@ -127,6 +127,7 @@ class FormatsTest {
                 level,
                 Stream.concat(
                                 Stream.of(
+                                        "engine.changelog.ShardChangelog$Note",
                                         "ledger.Entry",
                                         "ledger.Entry$Abridged",
                                         "ledger.Ledger$Saved",

@@ -75,8 +75,13 @@ final class ClusterChangelog implements Changelog {
     }
 
     private static SqlException lacking(String name, Catalog catalog) {
-        if (!catalog.relations().containsKey(name)) {
+        if (catalog.fields(name).isEmpty()) {
             return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+        }
+        if (name.startsWith(Catalog.held(""))) {
+            return new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "a held version has no changelog; subscribe to the live view, which gets the difference when that is promoted");
         }
         return new SqlException(
                 SqlState.WRONG_OBJECT_TYPE,
