@@ -171,6 +171,7 @@ class FormatsTest {
                         Stream.of(
                                         "protocol.VersionLayout$Edits",
                                         "protocol.EncodedFlow$FlowOverStores",
+                                        "rehearsal.EngineExercise",
                                         "transport.Failure")
                                 .map(FormatsTest::named)));
         lines.removeAll(onDisk(level));

@@ -54,6 +54,9 @@ public interface ToWorker {
     /** An empty disk has none, and cannot say that nobody was dropped. */
     record UsersOnDisk(Optional<Users> users) {}
 
+    /** Takes a compressed {@code EngineExercise}. It touches no shard, and so needs no fence. */
+    Endpoint<byte[], Void> WARM_UP = new Endpoint<>("warm-up", byte[].class, Void.class);
+
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     Endpoint<GrantScans, Void> GRANT_SCANS = new Endpoint<>("grant-scans", GrantScans.class, Void.class);
@@ -131,6 +134,7 @@ public interface ToWorker {
      * @param staleOrders how many orders of deposed coordinators this process has refused
      * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
      * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
+     * @param cold whether this process has neither led a shard nor warmed up
      */
     record Report(
             long incarnation,
@@ -148,7 +152,8 @@ public interface ToWorker {
             List<Trail.Death> deaths,
             List<StoreId> interruptedIn,
             ReadableShards readable,
-            boolean stopping) {}
+            boolean stopping,
+            boolean cold) {}
 
     /** Those of which a node has the latest epoch. */
     record ReadableShards(long generation, SortedSet<ShardId> shards) {}

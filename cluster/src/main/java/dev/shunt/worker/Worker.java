@@ -47,6 +47,7 @@ public final class Worker {
     private final LoadFiles loadFiles;
     private final Readers readers;
     private final SpeedGauge speed;
+    private final ColdStart coldStart;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
     private final ScanService scans;
@@ -68,7 +69,8 @@ public final class Worker {
             ShardReplicas replicas,
             LoadFiles loadFiles,
             Readers readers,
-            SpeedGauge speed) {
+            SpeedGauge speed,
+            ColdStart coldStart) {
         this.incarnation = incarnation;
         this.threads = threads;
         this.transport = transport;
@@ -77,6 +79,7 @@ public final class Worker {
         this.loadFiles = loadFiles;
         this.readers = readers;
         this.speed = speed;
+        this.coldStart = coldStart;
         scans = new ScanService(epochs, threads.scans);
         upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
@@ -92,6 +95,8 @@ public final class Worker {
                     check(fence);
                     return CompletableFuture.completedFuture(semantics);
                 }));
+        transport.serve(
+                ToWorker.WARM_UP, (_, exercise) -> CompletableFuture.runAsync(() -> coldStart.warmUp(exercise), loop));
         transport.serve(ToWorker.START, (_, order) -> loop.submit(() -> startGeneration(order)));
         transport.serve(
                 ToWorker.RUN,
@@ -184,7 +189,8 @@ public final class Worker {
                 trail.deaths(),
                 trail.interruptedIn(),
                 new ToWorker.ReadableShards(probe.latest().generation(), epochs.shardsOf(probe.latest())),
-                stop.isPresent());
+                stop.isPresent(),
+                !coldStart.isOver());
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;
@@ -196,6 +202,7 @@ public final class Worker {
             throw refusal("generation " + order.generation() + " is not new");
         }
         newestGeneration = order.generation();
+        coldStart.end();
         links.watch(order.leaders(), threads.loop().now());
         endRun();
         upkeep.learn(order.checkpoint());

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node that has returned gets its leaders back in a new generation. No fault forces that, so it must cost no work. */
@@ -42,5 +43,22 @@ class LeadersMoveBackTest {
                 "the node lead again",
                 Calm.PATIENCE,
                 () -> cluster.state().generation().leaders().contains(victim));
+    }
+
+    @ParameterizedTest(name = "a warm-up of {0} s")
+    @CsvSource({"5, 5, 9", "1000, 10, 15"})
+    void aColdNodeLeadsOnceItIsWarmOrHasHadTenSeconds(int warmUp, int notBefore, int by) {
+        Rehearsal rehearsal = Change.IN_PLACE.rehearsal(0);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        cluster.crash(victim);
+        rehearsal.world.runFor(ofSeconds(10));
+        cluster.timeToWarmUp = ofSeconds(warmUp);
+        cluster.revive(victim);
+
+        rehearsal.world.runFor(ofSeconds(notBefore));
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+        rehearsal.world.runFor(ofSeconds(by - notBefore));
+        assertThat(cluster.state().generation().leaders()).contains(victim);
     }
 }

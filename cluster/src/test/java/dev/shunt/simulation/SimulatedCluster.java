@@ -75,6 +75,9 @@ final class SimulatedCluster implements Observer {
     final Traffic traffic;
     final Operator operator;
 
+    /** For the processes that start from now on. */
+    Duration timeToWarmUp = Duration.ZERO;
+
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
     private final Map<NodeProcess, Canaries> canaries = new HashMap<>();
@@ -229,7 +232,8 @@ final class SimulatedCluster implements Observer {
                 replicas,
                 loadFiles,
                 gateway,
-                slowIn -> read(process, slowIn));
+                slowIn -> read(process, slowIn),
+                new SimulatedColdStart(threads.loop(), timeToWarmUp));
         worker.start();
         if (hasCanaries) {
             startCanaries(process);

@@ -179,7 +179,7 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 .toList());
     }
 
-    private static Dataflow withFills(Dataflow dataflow, int fill) {
+    static Dataflow withFills(Dataflow dataflow, int fill) {
         UnaryOperator<StoreInput> filled = input -> input.flow().source() instanceof Source.Unit
                 ? new StoreInput(input.flow(), input.accumulators(), OptionalInt.of(fill))
                 : input;

@@ -38,6 +38,7 @@ import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.work.WorkContext;
+import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,7 +141,8 @@ public final class Node {
                 replicas,
                 loadFiles,
                 gateway,
-                canaries);
+                canaries,
+                new EngineWarmUp());
         worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));

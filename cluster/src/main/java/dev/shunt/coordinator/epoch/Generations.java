@@ -51,6 +51,7 @@ public final class Generations {
     private final EpochFailureHandler failures;
     private final FailingDisks disks;
     private final LeaderChoice choice;
+    private final ColdNodes coldNodes;
     private final LeadKeeper lead;
     private final FullDisks fullDisks;
     private final DeferredWrites deferred;
@@ -71,6 +72,7 @@ public final class Generations {
         this.pace = pace;
         disks = new FailingDisks(term, roster);
         choice = new LeaderChoice(term, roster, disks);
+        coldNodes = new ColdNodes(term, roster);
         handoverReviewedAt = term.loop().now();
         evenAt = term.loop().now();
         predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
@@ -207,6 +209,7 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
+        coldNodes.review();
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(
@@ -238,7 +241,8 @@ public final class Generations {
         }
         Duration waited = term.loop().since(evenAt);
         return Optional.of(Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE)))
-                .filter(_ -> isUneven && (driver.isNotBuilding() || waited.compareTo(SHORT_BUILD) > 0));
+                .filter(_ -> isUneven && !coldNodes.areWarmingUp())
+                .filter(_ -> driver.isNotBuilding() || waited.compareTo(SHORT_BUILD) > 0);
     }
 
     /**

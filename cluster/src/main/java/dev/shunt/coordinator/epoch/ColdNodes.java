@@ -1,0 +1,54 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.rehearsal.EngineExercise;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Has each process that has yet to run the engine warm up while its replicas catch up. See journal/planned-handovers.md. */
+final class ColdNodes {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private record Asked(long incarnation, Duration at) {}
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Map<NodeId, Asked> asked = new HashMap<>();
+
+    ColdNodes(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+    }
+
+    void review() {
+        asked.entrySet().removeIf(entry -> !isStillCold(entry.getKey(), entry.getValue().incarnation));
+        roster.reports().forEach((node, report) -> {
+            if (report.cold() && !asked.containsKey(node)) {
+                asked.put(node, new Asked(report.incarnation(), term.loop().now()));
+                sendExercise(node);
+            }
+        });
+    }
+
+    /** Only a move of leaders that nothing forces waits for them. */
+    boolean areWarmingUp() {
+        return asked.values().stream().anyMatch(each -> term.loop().since(each.at).compareTo(PATIENCE) < 0);
+    }
+
+    private boolean isStillCold(NodeId node, long incarnation) {
+        ToWorker.Report report = roster.reports().get(node);
+        return report != null && report.cold() && report.incarnation() == incarnation;
+    }
+
+    private void sendExercise(NodeId node) {
+        GraphVersion live = term.state().journal().live();
+        var _ = term.inBackground(() -> Codec.encodeCompressed(EngineExercise.of(live)))
+                .thenCompose(exercise -> term.transport().call(node, ToWorker.WARM_UP, exercise));
+    }
+}
