@@ -8,6 +8,7 @@ import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.Result;
+import dev.shunt.session.RetriedRead;
 import dev.shunt.session.ResultChangedException;
 import dev.shunt.session.Session;
 import dev.shunt.session.StreamedRows;
@@ -96,7 +97,9 @@ final class Replies {
         formats.requireFor(result.fields().size());
         List<WireType> types =
                 result.fields().stream().map(field -> WireType.of(field.type())).toList();
-
+        if (limit == Long.MAX_VALUE) {
+            RetriedRead.expectToDrain(result.rows());
+        }
         return send(result.rows(), limit, List.of(formats, zone), (row, to) -> dataRow(row, types, formats, zone, to));
     }
 

@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,9 +46,23 @@ class RetriedReadTest {
         assertThat(rig.database().openSnapshots()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void soItDoesAfterAFewRowsWhichAreSentOnce(String mode) throws SQLException {
+        String whole = rows(connection, "SELECT id FROM item");
+        loseThePointAtRow(row -> row == 3 || row == 5, () -> {});
+        try (Connection other = rig.connect("preferQueryMode=" + mode)) {
+            assertThat(rows(other, "SELECT id FROM item")).isEqualTo(whole);
+        }
+        assertThat(rig.database().openSnapshots()).isZero();
+    }
+
     @Test
     void notOnceARowHasBeenSent() {
-        loseThePointAtRow(row -> row == 2, () -> {});
+        String more = IntStream.rangeClosed(4, 300).mapToObj("(%d)"::formatted).collect(Collectors.joining(","));
+        assertThat(outcome(connection, "INSERT INTO item VALUES " + more + "; COMMIT; FLUSH"))
+                .isEqualTo("ok");
+        loseThePointAtRow(row -> row == 201, () -> {});
         assertThat(outcome(connection, "SELECT id FROM item")).isEqualTo("40001");
     }
 
