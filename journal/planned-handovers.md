@@ -35,6 +35,21 @@ No statement failed, and no row was read twice. Before, on five nodes with Larks
 Within twice the mark, a processor must now stay slow for 5 s, and then hands over. The same rule for the network failed `BusyLinkTest`, where a capped link must be found in 5 s, and was taken back.
 
 **After a crash** a `SELECT` that is alone in its transaction is run again if it has produced no row, and no byte of it has been sent. To its client it is a read that began later.
-A scan that has had a row from a living node still fails, though that row may only be in the socket's buffer. Reading a few rows ahead would cover that.
+At first a scan that had had a row from a living node still failed, and that was nearly all of them: four readers of four in each kill and pause of `failures.py rolling`.
+So the first 200 rows are now held back, but only if the client has asked for all rows. One that asks for a single row might otherwise wait for a whole scan.
 
 **On saturated cores** it is much worse. With five nodes, Larkspur and a compiler on three cores, `failures.py rolling` saw stops of 3-6 s, reads that waited 2-5 s in each restart, and one `40001` in five restarts, which was not traced.
+
+## A cold node
+In that probe, with five nodes on three shared cores, the first epoch after a handover took 0.9-1.9 s on warm nodes, and over 4 s if one had just started. The next epoch then had four times the writes.
+
+So a process reports that it is cold until it has led. The coordinator sends it the live dataflow, and it runs ten epochs of made-up rows in the rehearsal's sandbox while its replicas catch up.
+Leaders move back when that ends, or after 10 s. A failover does not wait for it.
+
+| A restarted node takes its shards back | First epoch, s | From its first report until it leads, s |
+|---|--:|--:|
+| Cold, three restarts | 4.2, 4.5, 4.2 | 5.3, 5.1, 5.7 |
+| Warmed up, two restarts | 2.2, 2.7 | 16.2, 11.7 |
+
+There the warm-up got a sixth of a core, and was cut short both times. In the first, the node was also called slow for 13 s, perhaps because of it.
+Running on the replica's own files would also warm the code that reads them, but needs a writable fork of a follower's state. That was not built.

@@ -44,7 +44,9 @@ public final class EngineWarmUp implements ColdStart {
                     changes,
                     Duration.ofNanos(System.nanoTime() - began).toMillis());
         } catch (RuntimeException failure) {
-            LOG.info("the warm-up ended early: {}", task.isCancelled() ? "this node leads shards now" : failure.toString());
+            LOG.info(
+                    "the warm-up ended early: {}",
+                    task.isCancelled() ? "this node leads shards now" : failure.toString());
         }
     }
 }

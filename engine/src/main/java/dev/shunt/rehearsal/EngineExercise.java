@@ -29,9 +29,10 @@ public record EngineExercise(List<Catalog.Writable> tables, Dataflow dataflow) {
                 .toList());
         Set<StoreId> kept = first.storesById().keySet();
         return new EngineExercise(
-                new TreeMap<>(version.catalog().tables()).values().stream()
-                        .filter(table -> kept.contains(table.store().id()))
-                        .toList(),
+                new TreeMap<>(version.catalog().tables())
+                        .values().stream()
+                                .filter(table -> kept.contains(table.store().id()))
+                                .toList(),
                 Excerpt.withFills(first, 1));
     }
 

@@ -38,7 +38,8 @@ final class ColdNodes {
 
     /** Only a move of leaders that nothing forces waits for them. */
     boolean areWarmingUp() {
-        return asked.values().stream().anyMatch(each -> term.loop().since(each.at).compareTo(PATIENCE) < 0);
+        return asked.values().stream()
+                .anyMatch(each -> term.loop().since(each.at).compareTo(PATIENCE) < 0);
     }
 
     private boolean isStillCold(NodeId node, long incarnation) {
