@@ -51,3 +51,7 @@ merges and checkpoints 0.35, and the load's files 0.2. The roofline is about 0.5
   Send it as plain bytes, encoded once.
 - The gateway still makes a `RowChange` and two arrays for each row, and a change has 12 bytes of lengths and table number.
 - A large load under views: [a design](large-loads-as-backfills.md).
+
+## A test that depended on the hash
+`norDoesASteadyWriterWaitForThem` means to charge an epoch as if one node had all its rows. It charged each node's rows twelve times instead, so a load of 19 rows with five on one node cost as much as 60,
+and took 10.96 s once other changes had shifted the draws. It now charges the epoch's own rows, each at twice the earlier cost. With bulk room always allowed, it fails at 37 s.

@@ -9,6 +9,7 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.load.Upload;
+import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToWorker;
@@ -21,6 +22,7 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -64,7 +66,7 @@ class LoadsSideBySideTest {
         var loaders = new Loaders(12).started();
         loaders.writeUntilSeen();
 
-        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(30));
+        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(60));
 
         assertThat(IntStream.range(0, 8).mapToObj(_ -> loaders.writeUntilSeen()))
                 .allSatisfy(took -> assertThat(took).isLessThan(Rehearsal.FRESHNESS));
@@ -97,7 +99,7 @@ class LoadsSideBySideTest {
 
     private static final class Loaders {
         private final World world = new World(1);
-        private final int nodes;
+
         private final SimulatedCluster cluster;
         private final Client.Reading basis;
         private int nextKey = 1_000;
@@ -107,7 +109,7 @@ class LoadsSideBySideTest {
         private Duration longestUnseen = Duration.ZERO;
 
         Loaders(int nodes) {
-            this.nodes = nodes;
+
             cluster = new SimulatedCluster(
                     world,
                     Setup.steady()
@@ -130,6 +132,7 @@ class LoadsSideBySideTest {
 
         Loaders started() {
             charge(CHEAP_ROW);
+            int nodes = cluster.nodes().size();
             IntStream.range(0, 3 * nodes).forEach(each -> keepLoading(client(each % nodes)));
             world.runFor(ofSeconds(3));
             return this;
@@ -137,14 +140,20 @@ class LoadsSideBySideTest {
 
         void charge(Duration row) {
             cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                    ? EMPTY_EPOCH.plus(row.multipliedBy(
-                            epoch.writes().stream().mapToLong(Portion::rows).sum()))
+                    ? EMPTY_EPOCH.plus(row.multipliedBy(rowsOf(epoch)))
                     : Duration.ZERO);
         }
 
         /** Every epoch takes as long as if one node had all its rows. */
         void chargeOneShard(Duration row) {
-            charge(row.multipliedBy(nodes));
+            var rows = new HashMap<EpochId, Long>();
+            cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                    ? EMPTY_EPOCH.plus(row.multipliedBy(rows.merge(epoch.epoch(), rowsOf(epoch), Long::sum)))
+                    : Duration.ZERO);
+        }
+
+        private static long rowsOf(ToWorker.RunEpoch epoch) {
+            return epoch.writes().stream().mapToLong(Portion::rows).sum();
         }
 
         private void watch(CommitPoint point, Duration acknowledgedAt) {
