@@ -15,3 +15,5 @@ peak of that. It is also exact for migrations that run side by side, whose bytes
 | Estimate a day of growth | It would refuse nearly every hold under ingest, and still fail on the second day |
 | Stop keeping it fresh at the limit | `held` and `promote` need it fresh, and its input would queue on the same disk |
 | **Roll it back at nine tenths of the limit** | Chosen. Nothing that is live changes |
+
+At 3 billion rows change 12 [still passed its bound](forty-machines-new-engine.md#the-second-run).

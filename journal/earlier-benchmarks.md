@@ -210,3 +210,79 @@ three rounds, at `6c4518f` and `fe1132b`. These are all the migrations that took
 **43 of 48 were within a factor of 2, just short of the nine in ten that we want.** None passed its bound in time or in disk,
 where disk means the bytes of the migration's own stores and not the node's whole folder. Two first builds were put at five
 times their cost, on the workload that the other runs judged well; we suspect their samples. At 3 billion rows, with the same model, the three long migrations were within a factor of 2; on 32 cores, at up to 100M rows, 10 of 11 were.
+
+## At scale, sources and a long run
+
+All that follows was measured at `165e749` or before, and has not been repeated on the present engine.
+
+### Larkspur's size, on 40 machines
+
+Forty virtual machines of 4 cores, 16 GB and 32 GB of disk, one node each (`--shards 160 --memory 12g`), three replicas,
+TLS, and the client on another machine. They were 2 ms apart, behind tunnels that take some of their cores, and their
+speeds differ. Each run had new rows and 60,000 changes/s. The commands are [those for several machines](../docs/benchmarks.md#commands).
+
+| Rows | Commit | Load | First build | Metadata | 04 | 05 | 11 | All 14 | Lag p99 / worst |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 100M | `5be1a45` | 105 s, one client | 12 s | 0.6-0.9 s | 1.7 s | 1.4 s | 1.3 s | 14.5 s | 0.9 / 1.0 s |
+| 1 billion | `027740b` | 405 s, one client | 40 s | 0.8-1.0 s | 8.2 s | 2.0 s | 2.8 s | 23.5 s | 2.6 / 3.0 s |
+| 3 billion | `fa2f282` | 214 s | 81 s | 0.7-0.8 s | 22.9 s | 4.2 s | 4.1 s | 41.4 s | 2.1 / 2.3 s |
+| 3 billion | `6c4518f` | not kept | 74 s | 0.5-0.7 s | 22.6 s | 3.4 s | 3.7 s | **38.6 s** | 2.6 / 3.1 s |
+
+A later run at `165e749` took 52.3 s for all 14, with a lag of 2.3 s at worst.
+
+The targets were 1 s for metadata, 60 s for changes 04 and 05, ten minutes for the worst, and no lag over 10 s. The first
+two rows were loaded through the log, before large writes travelled as files. With `--full-refresh`, change 05 took 53.5 s.
+
+At 3 billion rows no invariant broke, the totals of all 13 tables equalled the generator's, and `shunt verify --sample 1%`
+found all 244 views right (7.6M rows, 72 s), in both runs. A whole `verify` was not run: it takes a view on one thread.
+In steady traffic the last run had a p99 of 20 ms for acknowledgements and 18 ms for point reads, and 152 and 115 ms
+during the changes. In the first, a node peaked at 5.5-6.7 GB of memory, ended with 4.0-4.4 GB on disk, and used 1.2-1.9
+of its 4 cores on average, load included.
+
+#### Scaling
+Each machine has 75M rows and 1,500 changes/s, so both scans read 39M rows a machine. Single runs; the times are the cluster's own.
+
+| Machines | 04 | Rows/s | 05 | Rows/s |
+|--:|--:|--:|--:|--:|
+| 5 | 20.3 s | 9.6M | 3.3 s | 59M |
+| 10 | 19.6 s | 20M | 2.1 s | 187M |
+| 20 | 18.6 s | 42M | 1.9 s | 413M |
+| 40 | 21.9 s | 71M | 2.7 s | 574M |
+
+Forty machines scan 7.4 and 9.8 times as fast as five; the target was 6.
+
+#### Faults during change 04
+At 3 billion rows, commit `43d5b84`. One run of `shunt bench --loaded --check-totals --hold 720 --changes 0` gave the
+traffic, through twenty nodes that were spared, and the change was applied by hand. Each fault came 11 s after `apply`.
+
+| Fault | Time to live | Added | Longest gap between epochs of writes |
+|---|--:|--:|--:|
+| None | 23.0 s | | 2.5 s |
+| A machine loses power for 10 s | 24.7 s | 1.7 s | 2.5 s |
+| The coordinator is frozen for 30 s | 30.9 s | 7.9 s | 2.9 s |
+| A machine is destroyed | 30.8 s | 7.8 s | 5.0 s |
+
+Over all of it the rate was held, the worst lag was 5.2 s, the longest acknowledgement took 3.4 s, ten reads failed, and no
+answer or total was wrong. The destroyed machine's empty replacement had caught up 23 s after it was started. Work that was
+redone is not counted anywhere, as `history` has only what checkpoints kept; the added time bounds it. This power cut dropped no
+unflushed writes; [other runs](fault-runs.md) did.
+
+### Sources
+`scripts/bench-sources`, three runs at `6c4518f`, with the origins and three nodes on one machine of 8 cores. It keeps one
+grouping view, and not Larkspur. All answers were right.
+
+| Source | Thousand changes/s |
+|---|--:|
+| Kafka, plain JSON | 197, 174, 186 |
+| Kafka, Debezium | 237, 206, 224 |
+| Kafka, Debezium with schemas | 188, 188, 182 |
+| PostgreSQL, first copy | 424, 351, 438 |
+| PostgreSQL, stream | 168, 164, 162 |
+
+### Three quarters of an hour
+At `220e874`: three nodes of 4 GB on 8 cores, 5M rows to start, and `shunt bench --rate 5000 --hold 2700 --changes 0`, while a
+loop applied the 14 changes and went back again, 67 times. None of the 1,005 applies failed. A round took 48 s at first and 38-42 s
+from then on. Lag had a p99 of 1.1 s and was at worst 1.7 s. A node's memory rose to 2.7 GB in eight minutes and then crept to 3.3-3.4 GB;
+disk went from 1.0 to 2.4 GB as the rows tripled. At the end `shunt verify` found all 241 views right.
+
+Not run yet: a whole hour, and 1,000 live views.

@@ -41,3 +41,17 @@ The totals and 738 invariants were right, and no read failed. `verify --sample 0
 ## The second question
 The first run broke the ten seconds, through barriers that are slow only between forty machines. Pacing, lookups, estimates and the moves of leaders have since been changed, and checked only in a model or on one machine.
 Do writers now keep their rate there, and does the target's size, 3 billion rows, fit these disks and this memory at all? It takes the same machines.
+
+## The second run
+Commit `52da31d5`, once, with 3 billion rows and 100,000 changes a second. [The benchmarks](../docs/benchmarks.md#forty-machines) have its figures. Three times the rows, under three times the writes
+that were really taken, needed 418 s against 302. It fits: the fullest disk peaked at 15.6 GB.
+
+What is left, worst first:
+
+1. **The slowest machine sets the pace.** One lost 60% of its busy time to neighbours, and three others 38-50%. During the three large changes the median machine was 59% busy, stolen time included, and the busiest 95%.
+   A machine that is two or three times slower is not called slow for long, and keeps its four shards. Two designs are untried: leaders in proportion to speed, now that a handover is cheap; and idle replicas that take pieces of a slow leader's scan.
+2. **Writers fell behind for tens of seconds, and then caught up.** Epochs took 0.7-1.9 s beside a backfill, and writers are held once the lag is 3 s.
+3. **One slow disk cost 21 s of the first build.** A checkpoint waited 10 s for it, the next never ended, and all shards went back. Seven other moves of leaders were handovers.
+4. **A spare's third copy often failed:** about 1,100 transfers by the end of the first build. In 386 the spare's folder had been closed, probably as the coordinator discards it once the three placed replicas are current.
+5. **Change 12 passed its bound on disk,** 951 MB against 340. Its ranking has few partitions, so the likely cause is several large ones on one node. The count allows for one.
+6. **Loads stayed at 8.5M rows a second** with forty loaders in place of twenty.
