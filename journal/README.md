@@ -23,6 +23,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What spot checks and the other fixes after `3e0d3305` cost](cost-of-checks-before-the-swap.md)
 - [The tests that changed with the engine](tests-after-the-new-engine.md)
 - [Benchmarks of the earlier engine](earlier-benchmarks.md)
+- [The new engine on forty machines](forty-machines-new-engine.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)
@@ -83,6 +84,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Views that a rehearsal does not reach are compared on real keys](spot-checks.md)
 - [A folder without a base may undo only its author's migrations](undoing-a-colleagues-migration.md)
 - [Estimates on traces](estimates-on-traces.md)
+- [The critical path of a migration](critical-path-of-a-migration.md)
+- [The disk that a migration takes](disk-that-a-migration-takes.md)
 
 ## The engine and its state
 - [All views advance together, one epoch at a time](one-barrier-for-all-views.md)
@@ -102,6 +105,10 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [How a run is stored, searched and read](run-format.md)
 - [Rankings and windows compute their results when they are read](windows-on-traces.md)
 - [A second pass over the cost of a row](cost-of-a-row.md)
+- [What a backfilled row costs at scale](backfills-at-scale.md)
+- [What a live write and an epoch cost](cost-of-a-write.md)
+- [Indexes](indexes.md)
+- [Outputs: positions that no replay can move, and a difference that needs no old version](outputs.md)
 
 ## Writes and sources
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
@@ -118,6 +125,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Small writes, and the way in](small-writes.md)
 - [A large load as a backfill: a design, not built](large-loads-as-backfills.md)
 - [Loads in proportion to the cluster](loads-side-by-side.md)
+- [Debezium's snapshots are taken from its notifications](debezium-by-its-notifications.md)
+- [A source fills a new column before the swap](filling-a-sources-column.md)
+- [What made writers wait during a change](writers-first.md)
 
 ## Running a cluster
 - [Backups are text, and a restore fills the views afterwards](backup.md)
@@ -127,6 +137,10 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Converting the folders of released builds](converting-released-folders.md)
 - [Reading released folders](reading-released-folders.md)
 - [Deleting what kept old builds running](deleting-old-levels.md)
+- [Shards share a few sets of nodes](copysets.md)
+- [Backups as files](file-backups.md)
+- [A planned stop is a handover](planned-handovers.md)
+- [A third copy while a replica is away](third-copy.md)
 
 ## Security
 - [TLS between nodes uses BoringSSL](tls-provider.md)
