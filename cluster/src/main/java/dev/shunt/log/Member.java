@@ -255,6 +255,8 @@ final class Member {
         LogMessages.Appended answer = open.follow(request);
         if (open.hasCommittedAnotherHistory(request, answer)) {
             giveUpHistory();
+        } else if (!open.knowsItsVoters()) {
+            rest();
         }
         return answer;
     }
@@ -339,7 +341,7 @@ final class Member {
     private void supervise(RaftVoter open) throws IOException {
         if (open.hasFailed()) {
             throw new IOException("Ratis has closed the log");
-        } else if (open.isAlive() && !open.hasStoppedStanding()) {
+        } else if (open.isAlive() && open.knowsItsVoters() && !open.hasStoppedStanding()) {
             open.checkLeadership();
             if (audit.isOutvoted(open)) {
                 giveUpLog();

@@ -41,6 +41,27 @@ class ChangeOfVotersTest {
     }
 
     @Test
+    void aVoterLearnsOfAChangeThatReplacesTheEndOfItsLog() throws IOException {
+        try (var rig = new LogRig(folder, 4, 3)) {
+            rig.writeLittle();
+            rig.lead(0, 0, 1, 2);
+            var _ = rig.holdAppends(0, 1);
+            var _ = rig.holdAppends(0, 2);
+            long before = rig.reportOf(0).last().index();
+            var _ = rig.log(0).append(Ledger.entry(Long.MAX_VALUE, 20));
+            eventually(() -> assertThat(rig.reportOf(0).last().index()).isGreaterThan(before));
+            rig.stop(0);
+            rig.writeLittle();
+            rig.moveVoters(0, 1, 2, 3);
+            rig.writeLittle();
+
+            rig.start(0);
+            rig.assertHealthy(0, 1, 2, 3);
+            assertThat(rig.reportOf(0).voterSet().current()).isEqualTo(nodes(0, 1, 2, 3));
+        }
+    }
+
+    @Test
     void anOldDiskDoesNotTakeTheWordOfAPairThatWasNeverCommitted() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();

@@ -55,6 +55,7 @@ public final class RaftVoter implements AutoCloseable {
 
     private final Host host;
     private final NodeId self;
+    private final ConfigurationGuard configurations = new ConfigurationGuard();
     private final RatisRpc rpc;
     private final Machine machine;
     private final RaftServer server;
@@ -76,7 +77,7 @@ public final class RaftVoter implements AutoCloseable {
         self = host.transport().self();
         host.disk().prepare(contents, floor.term(), RatisNames.id(self).toString());
         contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
-        rpc = new RatisRpc(host);
+        rpc = new RatisRpc(host, configurations);
         machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind, this::markIfOnlyCopy);
         server = RaftServer.newBuilder()
                 .setServerId(RatisNames.id(self))
@@ -113,6 +114,11 @@ public final class RaftVoter implements AutoCloseable {
         boolean idle = !rpc.hasCanvassed() && division.getInfo().isCandidate();
         checksAsIdleCandidate = idle ? checksAsIdleCandidate + 1 : 0;
         return checksAsIdleCandidate >= CHECKS_OF_AN_IDLE_CANDIDATE;
+    }
+
+    /** If not, it must be opened again, which reads them from its log. */
+    public boolean knowsItsVoters() {
+        return configurations.isSound();
     }
 
     public boolean leads() {
@@ -285,7 +291,8 @@ public final class RaftVoter implements AutoCloseable {
     /** Returns once all that the reply acknowledges has been flushed. */
     public LogMessages.Appended follow(byte[] bytes) throws IOException {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
-        AppendEntriesReplyProto reply = server.appendEntries(request);
+        AppendEntriesReplyProto reply =
+                configurations.around(division, request.getEntriesList(), () -> server.appendEntries(request));
         // A leader that has just been deposed may still be writing entries that its successor has too.
         while (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
                 && request.hasPreviousLog()

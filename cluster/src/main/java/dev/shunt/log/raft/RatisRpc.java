@@ -33,6 +33,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     private static final String KEY = RatisRpc.class.getName();
 
     private final Host host;
+    private final ConfigurationGuard configurations;
     private final AtomicBoolean canvassed = new AtomicBoolean();
     private final Map<NodeId, Replicator> replicators = new ConcurrentHashMap<>();
 
@@ -49,7 +50,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisRpc(Host host) {
+    RatisRpc(Host host, ConfigurationGuard configurations) {
+        this.configurations = configurations;
         this.host = host;
     }
 
@@ -79,7 +81,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         canvassed.set(true);
-        if (!host.trusted().getAsBoolean()) {
+        if (!host.trusted().getAsBoolean() || !configurations.isSound()) {
             throw new IOException("This voter may not stand before it has caught up");
         }
         NodeId voter = RatisNames.node(request.getServerRequest().getReplyId());
