@@ -55,7 +55,7 @@ class LoadsSideBySideTest {
     void whatIsAcknowledgedShowsInTimeThoughCostlierRowsAllFallOnOneShard() {
         var loaders = new Loaders(12).started();
 
-        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(30));
+        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(60));
         loaders.writeUntilSeen();
 
         assertThat(loaders.longestUnseen).isLessThan(Rehearsal.FRESHNESS);
