@@ -32,7 +32,7 @@ class ProgressTest {
 
     private static MigrationReport report(int seconds, long rowsRead) {
         return Json.read("""
-                {"id": 7, "phase": "filling", "elapsed_millis": %d,
+                {"id": 7, "phase": "filling", "detail": "", "elapsed_millis": %d,
                  "unsaved_work": [], "work": [{"name": "daily", "rows_read": %d, "rows_written": 0}],
                  "estimate": {"seconds": 30, "rows_read": 3000000, "rows_written": 1000000,
                    "upkeep": {"arriving_rows_per_second": 12345},
