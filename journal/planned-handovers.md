@@ -50,6 +50,9 @@ Leaders move back when that ends, or after 10 s. A failover does not wait for it
 |---|--:|--:|
 | Cold, three restarts | 4.2, 4.5, 4.2 | 5.3, 5.1, 5.7 |
 | Warmed up, two restarts | 2.2, 2.7 | 16.2, 11.7 |
+| The same in a later, whole run, seven starts | 1.3-3.2 | 11-13 |
 
-There the warm-up got a sixth of a core, and was cut short both times. In the first, the node was also called slow for 13 s, perhaps because of it.
+There the warm-up got a sixth of a core, and was cut short every time. In the first, the node was also called slow for 13 s, perhaps because of it.
 Running on the replica's own files would also warm the code that reads them, but needs a writable fork of a follower's state. That was not built.
+
+In the whole run the worst lag was 6.0 s, and no statement on another node failed. A restart of all six nodes still took 33 s, of which the first epoch was 9.

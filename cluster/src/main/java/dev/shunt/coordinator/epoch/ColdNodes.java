@@ -9,6 +9,7 @@ import dev.shunt.rehearsal.EngineExercise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Has each process that has yet to run the engine warm up while its replicas catch up. See journal/planned-handovers.md. */
@@ -26,10 +27,11 @@ final class ColdNodes {
         this.roster = roster;
     }
 
-    void review() {
+    /** It is too late for the leaders of a generation that is starting. */
+    void review(List<NodeId> leaders) {
         asked.entrySet().removeIf(entry -> !isStillCold(entry.getKey(), entry.getValue().incarnation));
         roster.reports().forEach((node, report) -> {
-            if (report.cold() && !asked.containsKey(node)) {
+            if (report.cold() && !asked.containsKey(node) && !leaders.contains(node)) {
                 asked.put(node, new Asked(report.incarnation(), term.loop().now()));
                 sendExercise(node);
             }

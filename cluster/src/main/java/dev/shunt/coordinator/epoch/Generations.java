@@ -209,7 +209,7 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
-        coldNodes.review();
+        coldNodes.review(leadersOf(driver));
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(
