@@ -318,6 +318,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A large `COPY` overwrote later writes](bug-copy-overwrote-later-writes.md)
 - [Debezium drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md)
 - [Leaders moved between a backfill's scan and its checkpoint](bug-leaders-move-between-stages.md)
+- [A voter forgot a change of voters, and committed entries were lost](bug-forgotten-change-of-voters.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)

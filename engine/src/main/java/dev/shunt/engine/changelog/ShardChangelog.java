@@ -44,6 +44,9 @@ public final class ShardChangelog {
 
     private static final long MOST_COPIED_BYTES = 4 << 20;
 
+    /** At the least, as it goes on from the time in milliseconds. It may have given up changes that were delivered, so the changelog takes a new id. */
+    private static final long GENERATIONS_THAT_A_VOUCH_SKIPS = 1_000;
+
     /** @param checkpoint that of the newest stamp */
     public record Head(Changelog.Bounds bounds, CheckpointId checkpoint) {
         /** Shards are stamped together, but each drops its own segments. */
@@ -122,7 +125,10 @@ public final class ShardChangelog {
             traces.remove(expired.trace);
             oldest = expired.last;
         }
-        long id = head.map(old -> old.bounds.id()).orElse(stamp.atMillis());
+        long id = head.filter(old ->
+                        stamp.checkpoint().generation() - old.checkpoint.generation() < GENERATIONS_THAT_A_VOUCH_SKIPS)
+                .map(old -> old.bounds.id())
+                .orElse(stamp.atMillis());
         var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint());
         state.put(Space.of(output.id()), traces);
         state.note(Space.of(output.id()), Codec.encode(new Note(next, segments)));

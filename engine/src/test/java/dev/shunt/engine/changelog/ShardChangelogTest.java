@@ -1,0 +1,41 @@
+package dev.shunt.engine.changelog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.database.ChangePosition;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.value.Type;
+import dev.shunt.work.WorkContext;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ShardChangelogTest {
+    private final Store.Output output = new Store.Output(
+            new StoreId(1), "v", List.of(new Field("n", Type.BIGINT)), 3_600_000, Optional.empty(), List.of());
+    private final MemoryState state = new MemoryState();
+    private long point;
+
+    @Test
+    void itsIdOutlivesFailoversButNoVouch() {
+        long vouch = 1_800_000_000_000L;
+        long first = idAfterAStampIn(1);
+        assertThat(idAfterAStampIn(40)).isEqualTo(first);
+
+        long second = idAfterAStampIn(vouch);
+        assertThat(second).isNotEqualTo(first).isEqualTo(idAfterAStampIn(vouch + 40));
+        assertThat(idAfterAStampIn(vouch + 20_000)).isNotIn(first, second);
+    }
+
+    private long idAfterAStampIn(long generation) {
+        point++;
+        var stamp = new Stamp(
+                new ChangePosition(1, point), new CheckpointId(generation, point), 1_000 * point, List.of(output.id()));
+        new ShardChangelog(state, output).stamp(stamp, state, WorkContext.ofQuery(_ -> {}));
+        return new ShardChangelog(state, output).head().orElseThrow().bounds().id();
+    }
+}
