@@ -1086,3 +1086,32 @@ The coordinator froze within a second of its end, and the logs show that the nex
 
 Someone who did not write that rule has now reviewed it. It follows docs/guarantees.md, and is stricter in bounding what a failover may take back. It is looser in that a few saved rows no longer
 count as a saved backfill. Its bound allows at least 2 s of scanning, so it says nothing of a shorter scan. The judge would need no such guesses if the status named each backfill, with its saved ranges.
+
+## 2027-01-08: seven new scenarios, and a lost entry of the log
+P80 to P94 are new. Each scenario first ran once, with seed 1901, on three cores of a loaded machine. `rolling`, `file_restores`, `subscribers`, `sink` and `indexes` held at 13854001, and `two_disks` at 7f23d2c5.
+The judge blamed all five doctored copies of the records of `subscribers` and `sink`. Those are not in `self_check`. `restores` now kills at the backup's first file, and a late kill is a miss.
+
+**(bt) `zones` broke P7, P12, P33, P35, P50 and P82: a committed swap was overwritten.** `apply` exited with 0, and nine later reads showed the old version. A node that had been killed as leader
+came back, took a change of voters into its log, and went on with the old voters. It then won an election without a true majority. An acknowledged write could have gone the same way.
+Our first guess was a repeated append. A test with a truncated log [reproduced it](bug-forgotten-change-of-voters.md) in 5 s.
+The cluster was also not healthy 120 s later, probably as one voter had committed what was overwritten. That was not traced.
+With the fix, the same seed held at 225968e0. That alone proves little, as the killed leader need not have had an uncommitted entry.
+
+**(br) was the judge's error.** We logged each backfill in a copy of d1c79c83, through six kills. The ranking and its check are two backfills, counted as one, and can be attached in different epochs.
+The checksum view's backfill never started before the ranking's was done. In (br) it scanned while the 9,225 rows were read again, so those were the check's.
+None of the six kills met that case again. That run shared its three cores with another scenario, and passed the 10 s of P3 and P10 at one kill, by up to 0.8 s.
+The judge is unchanged, so it can blame this again. `steps` held at 7f23d2c5.
+
+Someone who did not write the three changes of (bq) has read them. `busy_link` and `step_redone` keep their bounds and their guards against a miss. `steps` is stricter.
+
+## 2027-01-08: the whole list at f9f2c349
+Seed 72698, seven at a time on 29 cores, in 14 minutes, at a load of up to 145. Other work shared the machine for the first three minutes.
+**40 of 44 held, three broke a bound, and one missed its case.** In 71,089 transactions, 88,284 reads and 721 changes, no answer was wrong and no write was lost.
+The worst lag was 9.0 s, and the longest wait to write 7.3 s. In `rolling` those were 1.6 and 1.1 s. None of the three was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (bu) | `mixture`, **P3** | A view was set aside for 36 s before its rebuild began. The limit is 30 | All nodes were killed twice in that time, and no coordinator had over 9 s. The rebuild began just after a count of join keys failed, so its estimate probably began anew with each |
+| (bv) | `heavy`, **P3** | The same, for 42 s | After a kill of all, there was no coordinator for 26 s, and the rebuild began 15 s later. Other work was running; neither delay was traced |
+| (bw) | `elections`, **P6** | Two backfills had shown as finished for 5 s, and 98,292 rows were read again | Two of four nodes served for 7 s and recorded no checkpoint, probably as some shard had one replica there. When the links were mended, the coordinator abandoned that generation, calling its own node "down or cut off" |
+| (bx) | `replaced` | The load ended before the third disk was replaced. No promise broke | Loads are quicker. With 2.6 million rows for 1.2, all three faults hit, and it held. Nobody else has reviewed that change |

@@ -168,7 +168,7 @@ def damage(stage):
 def replaced(stage):
     """A COPY is acknowledged while it waits behind a long one. All three disks are then replaced, each once the last has caught up."""
     fleet, clients, _ = stage.open(["joined_a", "ranked_a", "running_a", "lagged_a"], a=4)
-    long, short = Slab(clients, "a", 60), Slab(clients, "a", 5)
+    long, short = Slab(clients, "a", 130), Slab(clients, "a", 5)
 
     def caught_up(status):
         return all(node["up"] and node["voter"] and not node["replicas_behind"] for node in status["nodes"])
