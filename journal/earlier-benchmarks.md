@@ -286,3 +286,49 @@ from then on. Lag had a p99 of 1.1 s and was at worst 1.7 s. A node's memory ros
 disk went from 1.0 to 2.4 GB as the rows tripled. At the end `shunt verify` found all 241 views right.
 
 Not run yet: a whole hour, and 1,000 live views.
+
+## The new engine before it was tuned
+By [the same method](../docs/benchmarks.md#results). The first run of `3e0d3305` on each workload had a busy host.
+
+| `parcels` ([each run](../docs/results/parcels-20M-3e0d3305-and-f621f67c.txt)) | `3e0d3305` | `f621f67c` | Target | |
+|---|--:|--:|---|---|
+| The 12 changes, s | 150.4, 125.5, 118.1 | 39.5, 34.9, 30.7 | half of DuckDB's | **missed**: 1.1-1.2 times |
+| DuckDB on 32 threads, s | | 34.2, 30.4, 28.1 | | |
+| Change 04, s | 16.9, 14.5, 16.4 | 1.6, 1.1, 1.2 | | |
+| Change 05, s | 27.6, 21.1, 14.4 | 8.2, 7.8, 6.5 | | |
+| Change 06, s | 29.9, 23.4, 20.6 | 7.3, 5.4, 5.1 | | |
+| Change 08, s | 20.5, 21.1, 18.0 | 2.4, 2.3, 2.2 | | |
+| Change 11, s | 35.3, 31.7, 33.1 | 9.1, 8.7, 7.8 | | |
+| Change 01, metadata, s | 1.77, 1.19, 0.91 | 0.61, 0.64, 0.50 | 0.5 | **missed in two** |
+| First build, s | 30.3, 20.5, 21.2 | 12.9, 10.8, 10.6 | DuckDB's | **missed**: 1.8-2.1 times |
+| DuckDB's first build, s | | 7.1, 5.7, 5.1 | | |
+| Load, s | 14.2, 10.4, 10.1 | 10.7, 9.3, 10.0 | | |
+| Changes/s during the changes | 28,097, 36,858, 36,695 | 59,972, 60,017, 60,008 | 59,400 | reached |
+| The lowest in 10 s | | 50,100, 51,488, 51,900 | 57,000 | **missed** |
+| Lag during the changes, p99, s | 4.1, 3.7, 3.5 | 2.6, 2.2, 2.0 | 1 | **missed** |
+| The worst lag, s | 6.5, 5.0, 4.4 | 2.9, 2.5, 2.3 | 3 | reached |
+| Acknowledgement, steady, p50, ms | 77, 24, 31 | 15, 13, 13 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 1,358, 1,218, 1,063 | 1,765, 1,271, 1,255 | 100 | **missed**, and higher |
+| Point read during the changes, p99, ms | 127, 90, 88 | 108, 95, 94 | | |
+| Steady CPU, cores | 20.1, 14.3, 17.8 | 10.9, 9.9, 9.6 | 6 | **missed** |
+| Peak disk, GB | 16.8, 16.0, 15.8 | 6.3, 5.9, 5.9 | 6 | **missed in one** |
+| Peak resident memory, GB | 6.0, 6.4, 6.1 | 4.3, 4.5, 4.2 | | |
+| Migrations of over 3 s within a factor of 2 of their estimate | 6 of 7, 4 of 6, 4 of 6 | 3 of 4, 2 of 4, 3 of 4 | 9 of 10 | **missed** |
+| Bounds passed | 0, 0, 0 | 1, 1, 1 | 0 | **missed** |
+
+All three runs of `f621f67c` are marked `RATE NOT HELD`: writers fell behind for some seconds, and then caught up. The bound that was passed is
+that of change 12 on disk, which took 4.5-4.9 MB against 2.4-2.5. The four estimates that missed were too high, and three of them were of the first build.
+
+| `larkspur` | `3e0d3305` | Just before `4ab84736` | Target | |
+|---|--:|--:|---|---|
+| The 14 changes, s | 25.9, 21.3, 21.7 | 14.4, 15.0, 14.6 | | |
+| The five metadata changes, over all runs, s | 0.7-1.4 | 0.4-0.7 | 0.5 | **missed in some** |
+| First build, s | 12.3, 10.9, 11.3 | 7.8, 8.0, 7.0 | | |
+| Load, s | 14.6, 9.9, 11.0 | 10.8, 10.3, 10.0 | | |
+| Changes/s | 60,000 | 60,000 | 59,400 | reached |
+| The lowest in 10 s | | 59,025, 59,325, 58,500 | 57,000 | reached |
+| Lag during the changes, p99, s | 1.8, 1.8, 1.5 | 0.8, 0.8, 0.7 | 1 | reached |
+| Acknowledgement, steady, p50, ms | 30, 21, 22 | 16, 16, 14 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 171, 135, 131 | 94, 96, 115 | 100 | **missed in one** |
+| Steady CPU, cores | 16.1, 14.4, 14.9 | 10.8, 11.6, 10.4 | | |
+| Peak disk, GB | 4.3, 4.3, 4.2 | 3.3, 3.4, 3.6 | | |
