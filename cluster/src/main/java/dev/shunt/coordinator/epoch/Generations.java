@@ -44,6 +44,9 @@ public final class Generations {
     /** After that, reads wait rather than grow stale. */
     private static final Duration PREDECESSOR_SERVES_FOR = Duration.ofSeconds(2);
 
+    /** Leaders that wait for no longer a backfill than this are about to move, and so have not settled. */
+    private static final Duration BRIEF_BUILD = Duration.ofSeconds(3);
+
     private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
@@ -61,6 +64,7 @@ public final class Generations {
     private boolean starting;
     private Duration handoverReviewedAt;
     private Duration evenAt;
+    private Duration notBuildingAt;
     private Duration predecessorServesUntil;
     private Optional<Generation> predecessor = Optional.empty();
 
@@ -75,6 +79,7 @@ public final class Generations {
         coldNodes = new ColdNodes(term, roster);
         handoverReviewedAt = term.loop().now();
         evenAt = term.loop().now();
+        notBuildingAt = term.loop().now();
         predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
         fullDisks = new FullDisks(term, roster);
         deferred = new DeferredWrites(term);
@@ -112,7 +117,10 @@ public final class Generations {
     public boolean hasSettled() {
         return roster.stopping().isEmpty()
                 && running.filter(driver -> choice.approves(leadersOf(driver))
-                                || (!driver.isNotBuilding() && disks.isEmpty() && choice.allReplicasAreReady()))
+                                || (!driver.isNotBuilding()
+                                        && term.loop().since(notBuildingAt).compareTo(BRIEF_BUILD) > 0
+                                        && disks.isEmpty()
+                                        && choice.allReplicasAreReady()))
                         .isPresent();
     }
 
@@ -204,6 +212,7 @@ public final class Generations {
     }
 
     private void reviewHandover(EpochDriver driver) {
+        notBuildingAt = driver.isNotBuilding() ? term.loop().now() : notBuildingAt;
         Handover handover = driver.handover();
         if (!handover.isReady() && term.loop().since(handoverReviewedAt).compareTo(HANDOVER_REVIEW_INTERVAL) < 0) {
             return;
