@@ -132,9 +132,10 @@ public final class Prober {
                 mayStop.test(node));
     }
 
+    /** A node that a new coordinator has yet to hear from is not silent, and may still serve reads from before a handover. */
     private SortedSet<NodeId> relieved() {
         var relieved = new TreeSet<>(term.shape().nodes());
-        relieved.removeIf(node -> (!roster.isSlow(node) && roster.reports().containsKey(node))
+        relieved.removeIf(node -> (!roster.isSlow(node) && (roster.reports().containsKey(node) || !roster.isSettled()))
                 || term.state().generation().leaders().contains(node));
         return relieved;
     }
