@@ -167,158 +167,158 @@ The rest are by subject. An entry that later work has overtaken says so under it
 ## Bugs
 How each showed, its cause, its fix, its test and what the fix cost. The letters and numbers are those of the findings at `40f579d`.
 
-- [A batch of long records was read before anything counted it (sibling of D10)](bug-long-records-in-a-batch.md)
-- [A blind ON CONFLICT rewrote its key](bug-upsert-rewrites-key.md)
-- [A heavy write held up all views and writers for over 10 s before its view was set aside](bug-heavy-write-holds-up-all-views.md)
-- [A long epoch or a pause made a healthy view fail (K7, M13)](bug-stall-blamed-by-a-guess.md)
-- [A node that ran out of memory left no sign of why](bug-crash-loop-backstop.md)
-- [A patch that is too much for an epoch (M1, V3, V15)](bug-patch-too-large-for-an-epoch.md)
-- [A plain failover at the full rate took over 10 s](bug-failover-at-the-full-rate.md)
-- [A reader could kill a node with many regular expressions](bug-compiled-patterns-filled-the-heap.md)
-- [A retained version passed `--max-disk`, and cached state passed `--max-memory`](bug-bounds-left-out-state.md)
-- [A scan of a join kept thousands of one key's long rows](bug-join-key-in-a-scan.md)
-- [A short query still ended its node (siblings of H10)](bug-values-that-swell-when-printed.md)
-- [A small node on many cores passed its `--memory`](bug-small-node-passes-its-memory.md)
-- [A1: a source's view was called fresh while it showed a part of the first copy](bug-source-fresh-too-early.md)
-- [After a wrong vouch, a replica of the lost history answered](bug-replicas-ahead-of-the-log.md)
-- [At feature level 1, a wrong vouch still used generations again](bug-wrong-vouch-at-level-1.md)
-- [D1, D8: an election during a change of voters](bug-elections-during-changes-of-voters.md)
-- [D11: four whole nodes of five never elected](bug-floor-of-a-dead-witness.md)
-- [D12: with nodes on two hosts, one dead node stopped all writes](bug-one-node-down-on-two-hosts.md)
-- [D13: on a thin network a checkpoint failed for ever](bug-thin-network-never-checkpoints.md)
-- [D14: a node that returned with a later term never got its vote back](bug-voter-with-a-later-term.md)
-- [D15: a `COPY` waited for as long as one node's disk hung](bug-copy-waits-for-a-hung-disk.md)
-- [Feature level 2 changed while clusters ran it](bug-level-2-changed.md)
-- [A join crossed the keys of groups](bug-keys-of-groups-crossed.md)
-- [A node's address led elsewhere](bug-addresses-led-elsewhere.md)
-- [A look at a folder kept its node from starting](bug-look-kept-a-node-from-starting.md)
-- [Portals began too late and ended too late](bug-portals.md)
-- [A prepared time changed with the connection's zone](bug-prepared-time-changed-its-zone.md)
-- [D16: a read of `held` that raced with `promote` got the old definition](bug-held-goes-back-a-version.md)
-- [D17: a damaged `identity` file kept a node from starting](bug-damaged-identity.md)
-- [D18: a half-sent write was never dropped while loads kept coming](bug-half-sent-write-is-never-dropped.md)
-- [D2: the folder of an earlier cluster overwrote one that was founded again](bug-folder-of-an-earlier-cluster.md)
-- [D3: one bad block deleted a replica, even the last](bug-damaged-replica-deleted.md)
-- [D4: a torn append threw away acknowledged entries](bug-torn-log-tail.md)
-- [D5: one host held a majority of the voters](bug-host-with-most-voters.md)
-- [D7: a failed disk on a node without a vote stopped the cluster](bug-failed-disk-stops-the-cluster.md)
-- [D9: one link that kept resetting stopped all views](bug-resetting-link.md)
-- [H10, W9: one statement could end its node](bug-statements-that-swell.md)
-- [H11, H12: long numbers could not be stopped](bug-long-numbers.md)
-- [H14: a stranger filled the heap through the console's port](bug-console-queues-answers.md)
-- [H15: one long password held up all logins to the console](bug-long-password-holds-logins.md)
-- [H16: anyone on the machine could read a secured node's folder](bug-readable-node-folder.md)
-- [H1: one `apply` without a token stopped the cluster for good](bug-unchecked-requests.md)
-- [H4, H13: logins outlived their password, or their user](bug-logins-outlive-their-rights.md)
-- [H5: a stranger stopped a node through its second port](bug-strangers-use-up-files.md)
-- [Healthy nodes were called slow at the full rate](bug-busy-node-called-slow.md)
-- [K10, A5, A4, K8 (c): a migration began during a large load](bug-migration-begins-during-a-load.md)
-- [K11, A8, A9: the tables of a large load lagged until it had ended](bug-writes-behind-a-load.md)
-- [K12 again: a migration never ended while heavy writes outpaced it](bug-heavy-writes-outpace-a-migration.md)
-- [K12, A11, K13, M17, A10, A3, M5: a view was not built again, or a migration was rolled back for a write](bug-rebuilds-and-migrations-that-never-finish.md)
-- [K12: a migration that began again forgot what it was asked for with](bug-restart-forgets-options.md)
-- [K14, M8, A12: every new generation started a backfill from nothing](bug-backfill-starts-again.md)
-- [K15, A13: a read that had begun stayed on a slow node](bug-read-stays-on-a-slow-node.md)
-- [K1: an acknowledged `COPY` was lost when disks were replaced one at a time](bug-load-files-not-copied-again.md)
-- [K4: state was retracted under other rules than built it](bug-state-under-other-semantics.md)
-- [K5, A2: a DELETE by key gave wrong counts](bug-delete-count.md)
-- [K5: two DELETEs that overlapped both counted one row](bug-overlapping-deletes.md)
-- [K8 (a): an admitted change passed its window, or held writers back](bug-window-passed.md)
-- [K8 (b), M18: a join's large keys passed `--max-disk`](bug-large-keys-pass-the-disk-limit.md)
-- [K9, A6, A7: a load was sliced, or not, by the cost of other rows](bug-load-sliced-by-other-rows.md)
-- [Kafka's and Debezium's transactions landed record by record](bug-kafka-transactions-in-parts.md)
-- [M10: an apply could leave a live graph that could not be planned](bug-old-rename-comment-blocks-plans.md)
-- [M12: `revert` made a view live that failed on an old row](bug-revert-makes-a-failing-view-live.md)
-- [M14: `apply` exited with 1, and the change was live](bug-exit-1-yet-live.md)
-- [M15: `revert N` did not notice later migrations that left the same text](bug-revert-ignores-later-edits.md)
-- [M16: `promote` or `cancel`, run again, took a colleague's migration](bug-repeated-command-takes-a-colleagues.md)
-- [M3: a queued change dropped a column that no plan had shown](bug-queued-plan-drops-unseen-data.md)
-- [A saved plan dropped a later table with the same text](bug-saved-plan-drops-a-later-table.md)
-- [A suspended restore woke up and dropped later tables](bug-suspended-restore.md)
-- [A heavy write during a backfill rolled the migration back](bug-buffered-write-ends-a-migration.md)
-- [A cancelled rebuild showed no progress on its way back](bug-rollback-shows-no-progress.md)
-- [A large `UPDATE` starved behind the loads that came after it](bug-statement-starves-behind-loads.md)
-- [`shunt up` hung for minutes while a view was set aside](bug-up-races-with-flush.md)
-- [A plan that was tried on another cluster counted as applied on its own](bug-saved-plan-on-another-cluster.md)
-- [A hold changed the live sources](bug-hold-changes-sources.md)
-- [Reverting a rename lost the values if the name had a line break](bug-revert-of-an-odd-name.md)
-- [`cancel` missed a request that was still being planned](bug-cancel-misses-a-request.md)
-- [A change of a user failed with "nothing was committed", and was made](bug-user-changed-despite-an-error.md)
-- [Ctrl-C before the first reply left an edit that could not be taken back](bug-apply-killed-before-its-reply.md)
-- [A refused request went live later, by its first copy](bug-refused-request-goes-live.md)
-- [M4, M11: views read the clock of another point](bug-clock-of-another-point.md)
-- [M6: a change that could not fit the disk was admitted](bug-backfill-fills-the-disk.md)
-- [M7: the backfill of a median slowed almost to a halt](bug-median-backfill-halts.md)
-- [M9: "No changes", and then the edit that was taken back went live](bug-edit-taken-back-goes-live.md)
-- [No election after a power cut while a voter was being added](bug-power-cut-while-a-voter-is-added.md)
-- [One large failing row stopped all views (D6)](bug-large-failing-row.md)
-- [P10, P55: at feature level 1, a transaction took 12 to 27 s to fail](bug-conflict-taken-for-a-recount.md)
-- [P23: a purge of many small rows failed with `40001`](bug-purge-under-a-megabyte.md)
-- [P3: a Kafka source took 6 to 21 s to read again after a failover](bug-kafka-slow-after-failover.md)
-- [P50: no coordinator for 72 s after a restart of all, and `healthy` before any read](bug-no-coordinator-after-a-restart.md)
-- [Planning had no limit of time or memory](bug-planning-had-no-limit.md)
-- [Quadratic work, and partitions that were held whole (V1, H2, M2, K3)](bug-whole-values-and-partitions.md)
-- [Rare forms that were answered differently from PostgreSQL](bug-rare-forms.md)
-- [Removing a join was estimated at 25 times its rows](bug-removed-join-overestimated.md)
-- [S11: two settings were accepted and misread](bug-misread-settings.md)
-- [S12: a constant in `GROUP BY` replaced equal constants inside calls](bug-constant-group-key.md)
-- [S1: the schema in `schema.table.column` was ignored](bug-schema-of-a-column.md)
-- [S2, V8, V9: a cast to text hid a CHAR's padding](bug-padding-of-chars.md)
-- [S3, V10: `DISTINCT ON` with a set-returning function lost rows](bug-distinct-on-and-functions.md)
-- [S4, H8: a name that starts with `pg_`, or `current_user`, changed what arrays mean](bug-catalog-dialect.md)
-- [S4: the catalogs' dialect gave NULL, or no row, for what it did not know](bug-nulls-of-the-dialect.md)
-- [S5, S10: a subquery's guard hid a failure on which the answer depended](bug-one-failure-hid-another.md)
-- [S5: a view answered although a key of its order failed](bug-order-hid-a-failure.md)
-- [S5, S6, S7, S10: the fixes had some views of the time refused](bug-views-of-the-time-refused.md)
-- [S5: calls that were said never to fail gave NULL](bug-calls-that-were-taken-to-be-safe.md)
-- [S5: one text that was too long stopped other views](bug-long-text-in-shared-groups.md)
-- [S6: a subquery's `ORDER BY` was dropped under an aggregate or a window](bug-order-of-a-subquery.md)
-- [S7, V14, S10: a view failed on rows that nothing uses](bug-filters-came-too-late.md)
-- [S8, V17: `FILTER` did not guard an aggregate's order](bug-filter-and-order.md)
-- [S9: no `America/...` zone could follow a time, and other valid dates were called invalid](bug-zones-after-a-time.md)
-- [V11: an apply that only set the time zone was forgotten](bug-time-zone-alone-is-forgotten.md)
-- [V12, V13: joins on keys stored a product](bug-accidental-products.md)
-- [V18: tiny doubles failed a view with `22003`](bug-tiny-doubles.md)
-- [V6, K16, V16, V7: failures in views that use the time](bug-failures-beside-the-time.md)
-- [W11: declarations that cannot work were accepted](bug-sources-share-a-table.md)
-- [W15: search_path was accepted and ignored](bug-search-path.md)
-- [W1: after ROLLBACK TO SAVEPOINT, COMMIT succeeded without the earlier rows](bug-savepoint-loses-rows.md)
-- [W2: a statement failed, but was committed](bug-error-after-commit.md)
-- [W3: a CTE hid the table that a dbt model read](bug-cte-hides-a-dbt-relation.md)
-- [W4, W12, W13, W14: a Kafka source's table was wrong](bug-kafka-source-goes-wrong.md)
-- [A source that read a table again deleted the rows that it rejected](bug-source-replay-loses-rows.md)
-- [A Kafka source passed over a gap when a table was put back](bug-kafka-table-put-back.md)
-- [Compaction tore Kafka's transactions](bug-kafka-compaction-tears-transactions.md)
-- [A Kafka source kept a large value whose change was compacted unread](bug-kafka-compacted-large-value.md)
-- [A reset forgot which rows of a Kafka source were stale](bug-kafka-reset-forgets-stale-rows.md)
-- [After lost records, a Kafka source with no table of rejects could not be got going](bug-kafka-stuck-after-a-loss.md)
-- [A Kafka source was called fresh behind an open transaction](bug-kafka-fresh-behind-open-transaction.md)
-- [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bug-source-misses-origin-changes.md)
-- [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bug-source-misreads-the-catalog.md)
-- [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bug-source-ahead-of-its-origin.md)
-- [A copy waited for writers that waited for the source](bug-copy-waits-for-its-own-standby.md)
-- [A source merged rows whose keys it had rounded](bug-source-merges-keys.md)
-- [A source kept rounded values in a widened column, and a default that had been dropped](bug-source-keeps-rounded-values.md)
-- [A Kafka source kept a row whose key was updated, and misread three small things](bug-kafka-misreads-records.md)
-- [A Debezium update of the key deleted another row](bug-kafka-move-deleted-another-row.md)
-- [Sources dropped the zone of a time of day](bug-source-drops-a-zone.md)
-- [Unreadable records beside a PostgreSQL source's copies and truncations](bug-source-rejects-and-copies.md)
-- [A PostgreSQL source copied an empty table again in sight](bug-source-copies-empty-table-in-sight.md)
-- [W6: a source stored NULL, or a stale value, for a large value](bug-source-large-values.md)
-- [W7, H9: a good backup could not be restored](bug-backup-not-restored.md)
-- [A revert reopened a finished restore, and half a restore could be backed up](bug-unfinished-restore.md)
-- [W8: a source never got past a `TRUNCATE` of a large table](bug-source-silent-to-its-server.md)
-- [After a disk was full for a moment, replicas stayed closed for good](bug-full-disk-closes-replicas.md)
-- [What waited for many stalled peers could fill the heap](bug-stalled-peers-fill-the-heap.md)
-- [With five voters, an acknowledgement counted after its node had forgotten it](bug-acknowledgement-outlives-a-restart.md)
-- [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bug-one-limit.md)
-- [`lag_seconds` left out the time without a coordinator](bug-lag-after-an-election.md)
-- [A cluster was not `healthy` for as long as a backfill computed](bug-unhealthy-during-a-build.md)
-- [A `--first-start` that was left in a script](bug-first-start-left-in-a-script.md)
-- [A large `COPY` overwrote later writes](bug-copy-overwrote-later-writes.md)
-- [Debezium drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md)
-- [Leaders moved between a backfill's scan and its checkpoint](bug-leaders-move-between-stages.md)
-- [A voter forgot a change of voters, and committed entries were lost](bug-forgotten-change-of-voters.md)
+- [A batch of long records was read before anything counted it (sibling of D10)](bugs/long-records-in-a-batch.md)
+- [A blind ON CONFLICT rewrote its key](bugs/upsert-rewrites-key.md)
+- [A heavy write held up all views and writers for over 10 s before its view was set aside](bugs/heavy-write-holds-up-all-views.md)
+- [A long epoch or a pause made a healthy view fail (K7, M13)](bugs/stall-blamed-by-a-guess.md)
+- [A node that ran out of memory left no sign of why](bugs/crash-loop-backstop.md)
+- [A patch that is too much for an epoch (M1, V3, V15)](bugs/patch-too-large-for-an-epoch.md)
+- [A plain failover at the full rate took over 10 s](bugs/failover-at-the-full-rate.md)
+- [A reader could kill a node with many regular expressions](bugs/compiled-patterns-filled-the-heap.md)
+- [A retained version passed `--max-disk`, and cached state passed `--max-memory`](bugs/bounds-left-out-state.md)
+- [A scan of a join kept thousands of one key's long rows](bugs/join-key-in-a-scan.md)
+- [A short query still ended its node (siblings of H10)](bugs/values-that-swell-when-printed.md)
+- [A small node on many cores passed its `--memory`](bugs/small-node-passes-its-memory.md)
+- [A1: a source's view was called fresh while it showed a part of the first copy](bugs/source-fresh-too-early.md)
+- [After a wrong vouch, a replica of the lost history answered](bugs/replicas-ahead-of-the-log.md)
+- [At feature level 1, a wrong vouch still used generations again](bugs/wrong-vouch-at-level-1.md)
+- [D1, D8: an election during a change of voters](bugs/elections-during-changes-of-voters.md)
+- [D11: four whole nodes of five never elected](bugs/floor-of-a-dead-witness.md)
+- [D12: with nodes on two hosts, one dead node stopped all writes](bugs/one-node-down-on-two-hosts.md)
+- [D13: on a thin network a checkpoint failed for ever](bugs/thin-network-never-checkpoints.md)
+- [D14: a node that returned with a later term never got its vote back](bugs/voter-with-a-later-term.md)
+- [D15: a `COPY` waited for as long as one node's disk hung](bugs/copy-waits-for-a-hung-disk.md)
+- [Feature level 2 changed while clusters ran it](bugs/level-2-changed.md)
+- [A join crossed the keys of groups](bugs/keys-of-groups-crossed.md)
+- [A node's address led elsewhere](bugs/addresses-led-elsewhere.md)
+- [A look at a folder kept its node from starting](bugs/look-kept-a-node-from-starting.md)
+- [Portals began too late and ended too late](bugs/portals.md)
+- [A prepared time changed with the connection's zone](bugs/prepared-time-changed-its-zone.md)
+- [D16: a read of `held` that raced with `promote` got the old definition](bugs/held-goes-back-a-version.md)
+- [D17: a damaged `identity` file kept a node from starting](bugs/damaged-identity.md)
+- [D18: a half-sent write was never dropped while loads kept coming](bugs/half-sent-write-is-never-dropped.md)
+- [D2: the folder of an earlier cluster overwrote one that was founded again](bugs/folder-of-an-earlier-cluster.md)
+- [D3: one bad block deleted a replica, even the last](bugs/damaged-replica-deleted.md)
+- [D4: a torn append threw away acknowledged entries](bugs/torn-log-tail.md)
+- [D5: one host held a majority of the voters](bugs/host-with-most-voters.md)
+- [D7: a failed disk on a node without a vote stopped the cluster](bugs/failed-disk-stops-the-cluster.md)
+- [D9: one link that kept resetting stopped all views](bugs/resetting-link.md)
+- [H10, W9: one statement could end its node](bugs/statements-that-swell.md)
+- [H11, H12: long numbers could not be stopped](bugs/long-numbers.md)
+- [H14: a stranger filled the heap through the console's port](bugs/console-queues-answers.md)
+- [H15: one long password held up all logins to the console](bugs/long-password-holds-logins.md)
+- [H16: anyone on the machine could read a secured node's folder](bugs/readable-node-folder.md)
+- [H1: one `apply` without a token stopped the cluster for good](bugs/unchecked-requests.md)
+- [H4, H13: logins outlived their password, or their user](bugs/logins-outlive-their-rights.md)
+- [H5: a stranger stopped a node through its second port](bugs/strangers-use-up-files.md)
+- [Healthy nodes were called slow at the full rate](bugs/busy-node-called-slow.md)
+- [K10, A5, A4, K8 (c): a migration began during a large load](bugs/migration-begins-during-a-load.md)
+- [K11, A8, A9: the tables of a large load lagged until it had ended](bugs/writes-behind-a-load.md)
+- [K12 again: a migration never ended while heavy writes outpaced it](bugs/heavy-writes-outpace-a-migration.md)
+- [K12, A11, K13, M17, A10, A3, M5: a view was not built again, or a migration was rolled back for a write](bugs/rebuilds-and-migrations-that-never-finish.md)
+- [K12: a migration that began again forgot what it was asked for with](bugs/restart-forgets-options.md)
+- [K14, M8, A12: every new generation started a backfill from nothing](bugs/backfill-starts-again.md)
+- [K15, A13: a read that had begun stayed on a slow node](bugs/read-stays-on-a-slow-node.md)
+- [K1: an acknowledged `COPY` was lost when disks were replaced one at a time](bugs/load-files-not-copied-again.md)
+- [K4: state was retracted under other rules than built it](bugs/state-under-other-semantics.md)
+- [K5, A2: a DELETE by key gave wrong counts](bugs/delete-count.md)
+- [K5: two DELETEs that overlapped both counted one row](bugs/overlapping-deletes.md)
+- [K8 (a): an admitted change passed its window, or held writers back](bugs/window-passed.md)
+- [K8 (b), M18: a join's large keys passed `--max-disk`](bugs/large-keys-pass-the-disk-limit.md)
+- [K9, A6, A7: a load was sliced, or not, by the cost of other rows](bugs/load-sliced-by-other-rows.md)
+- [Kafka's and Debezium's transactions landed record by record](bugs/kafka-transactions-in-parts.md)
+- [M10: an apply could leave a live graph that could not be planned](bugs/old-rename-comment-blocks-plans.md)
+- [M12: `revert` made a view live that failed on an old row](bugs/revert-makes-a-failing-view-live.md)
+- [M14: `apply` exited with 1, and the change was live](bugs/exit-1-yet-live.md)
+- [M15: `revert N` did not notice later migrations that left the same text](bugs/revert-ignores-later-edits.md)
+- [M16: `promote` or `cancel`, run again, took a colleague's migration](bugs/repeated-command-takes-a-colleagues.md)
+- [M3: a queued change dropped a column that no plan had shown](bugs/queued-plan-drops-unseen-data.md)
+- [A saved plan dropped a later table with the same text](bugs/saved-plan-drops-a-later-table.md)
+- [A suspended restore woke up and dropped later tables](bugs/suspended-restore.md)
+- [A heavy write during a backfill rolled the migration back](bugs/buffered-write-ends-a-migration.md)
+- [A cancelled rebuild showed no progress on its way back](bugs/rollback-shows-no-progress.md)
+- [A large `UPDATE` starved behind the loads that came after it](bugs/statement-starves-behind-loads.md)
+- [`shunt up` hung for minutes while a view was set aside](bugs/up-races-with-flush.md)
+- [A plan that was tried on another cluster counted as applied on its own](bugs/saved-plan-on-another-cluster.md)
+- [A hold changed the live sources](bugs/hold-changes-sources.md)
+- [Reverting a rename lost the values if the name had a line break](bugs/revert-of-an-odd-name.md)
+- [`cancel` missed a request that was still being planned](bugs/cancel-misses-a-request.md)
+- [A change of a user failed with "nothing was committed", and was made](bugs/user-changed-despite-an-error.md)
+- [Ctrl-C before the first reply left an edit that could not be taken back](bugs/apply-killed-before-its-reply.md)
+- [A refused request went live later, by its first copy](bugs/refused-request-goes-live.md)
+- [M4, M11: views read the clock of another point](bugs/clock-of-another-point.md)
+- [M6: a change that could not fit the disk was admitted](bugs/backfill-fills-the-disk.md)
+- [M7: the backfill of a median slowed almost to a halt](bugs/median-backfill-halts.md)
+- [M9: "No changes", and then the edit that was taken back went live](bugs/edit-taken-back-goes-live.md)
+- [No election after a power cut while a voter was being added](bugs/power-cut-while-a-voter-is-added.md)
+- [One large failing row stopped all views (D6)](bugs/large-failing-row.md)
+- [P10, P55: at feature level 1, a transaction took 12 to 27 s to fail](bugs/conflict-taken-for-a-recount.md)
+- [P23: a purge of many small rows failed with `40001`](bugs/purge-under-a-megabyte.md)
+- [P3: a Kafka source took 6 to 21 s to read again after a failover](bugs/kafka-slow-after-failover.md)
+- [P50: no coordinator for 72 s after a restart of all, and `healthy` before any read](bugs/no-coordinator-after-a-restart.md)
+- [Planning had no limit of time or memory](bugs/planning-had-no-limit.md)
+- [Quadratic work, and partitions that were held whole (V1, H2, M2, K3)](bugs/whole-values-and-partitions.md)
+- [Rare forms that were answered differently from PostgreSQL](bugs/rare-forms.md)
+- [Removing a join was estimated at 25 times its rows](bugs/removed-join-overestimated.md)
+- [S11: two settings were accepted and misread](bugs/misread-settings.md)
+- [S12: a constant in `GROUP BY` replaced equal constants inside calls](bugs/constant-group-key.md)
+- [S1: the schema in `schema.table.column` was ignored](bugs/schema-of-a-column.md)
+- [S2, V8, V9: a cast to text hid a CHAR's padding](bugs/padding-of-chars.md)
+- [S3, V10: `DISTINCT ON` with a set-returning function lost rows](bugs/distinct-on-and-functions.md)
+- [S4, H8: a name that starts with `pg_`, or `current_user`, changed what arrays mean](bugs/catalog-dialect.md)
+- [S4: the catalogs' dialect gave NULL, or no row, for what it did not know](bugs/nulls-of-the-dialect.md)
+- [S5, S10: a subquery's guard hid a failure on which the answer depended](bugs/one-failure-hid-another.md)
+- [S5: a view answered although a key of its order failed](bugs/order-hid-a-failure.md)
+- [S5, S6, S7, S10: the fixes had some views of the time refused](bugs/views-of-the-time-refused.md)
+- [S5: calls that were said never to fail gave NULL](bugs/calls-that-were-taken-to-be-safe.md)
+- [S5: one text that was too long stopped other views](bugs/long-text-in-shared-groups.md)
+- [S6: a subquery's `ORDER BY` was dropped under an aggregate or a window](bugs/order-of-a-subquery.md)
+- [S7, V14, S10: a view failed on rows that nothing uses](bugs/filters-came-too-late.md)
+- [S8, V17: `FILTER` did not guard an aggregate's order](bugs/filter-and-order.md)
+- [S9: no `America/...` zone could follow a time, and other valid dates were called invalid](bugs/zones-after-a-time.md)
+- [V11: an apply that only set the time zone was forgotten](bugs/time-zone-alone-is-forgotten.md)
+- [V12, V13: joins on keys stored a product](bugs/accidental-products.md)
+- [V18: tiny doubles failed a view with `22003`](bugs/tiny-doubles.md)
+- [V6, K16, V16, V7: failures in views that use the time](bugs/failures-beside-the-time.md)
+- [W11: declarations that cannot work were accepted](bugs/sources-share-a-table.md)
+- [W15: search_path was accepted and ignored](bugs/search-path.md)
+- [W1: after ROLLBACK TO SAVEPOINT, COMMIT succeeded without the earlier rows](bugs/savepoint-loses-rows.md)
+- [W2: a statement failed, but was committed](bugs/error-after-commit.md)
+- [W3: a CTE hid the table that a dbt model read](bugs/cte-hides-a-dbt-relation.md)
+- [W4, W12, W13, W14: a Kafka source's table was wrong](bugs/kafka-source-goes-wrong.md)
+- [A source that read a table again deleted the rows that it rejected](bugs/source-replay-loses-rows.md)
+- [A Kafka source passed over a gap when a table was put back](bugs/kafka-table-put-back.md)
+- [Compaction tore Kafka's transactions](bugs/kafka-compaction-tears-transactions.md)
+- [A Kafka source kept a large value whose change was compacted unread](bugs/kafka-compacted-large-value.md)
+- [A reset forgot which rows of a Kafka source were stale](bugs/kafka-reset-forgets-stale-rows.md)
+- [After lost records, a Kafka source with no table of rejects could not be got going](bugs/kafka-stuck-after-a-loss.md)
+- [A Kafka source was called fresh behind an open transaction](bugs/kafka-fresh-behind-open-transaction.md)
+- [W5, W10: a PostgreSQL source differed from its origin, and said `streaming`](bugs/source-misses-origin-changes.md)
+- [A PostgreSQL source took an attached table for a new one, and a rewrite for a `TRUNCATE`](bugs/source-misreads-the-catalog.md)
+- [A PostgreSQL source committed a transaction that its origin's catalog did not show yet](bugs/source-ahead-of-its-origin.md)
+- [A copy waited for writers that waited for the source](bugs/copy-waits-for-its-own-standby.md)
+- [A source merged rows whose keys it had rounded](bugs/source-merges-keys.md)
+- [A source kept rounded values in a widened column, and a default that had been dropped](bugs/source-keeps-rounded-values.md)
+- [A Kafka source kept a row whose key was updated, and misread three small things](bugs/kafka-misreads-records.md)
+- [A Debezium update of the key deleted another row](bugs/kafka-move-deleted-another-row.md)
+- [Sources dropped the zone of a time of day](bugs/source-drops-a-zone.md)
+- [Unreadable records beside a PostgreSQL source's copies and truncations](bugs/source-rejects-and-copies.md)
+- [A PostgreSQL source copied an empty table again in sight](bugs/source-copies-empty-table-in-sight.md)
+- [W6: a source stored NULL, or a stale value, for a large value](bugs/source-large-values.md)
+- [W7, H9: a good backup could not be restored](bugs/backup-not-restored.md)
+- [A revert reopened a finished restore, and half a restore could be backed up](bugs/unfinished-restore.md)
+- [W8: a source never got past a `TRUNCATE` of a large table](bugs/source-silent-to-its-server.md)
+- [After a disk was full for a moment, replicas stayed closed for good](bugs/full-disk-closes-replicas.md)
+- [What waited for many stalled peers could fill the heap](bugs/stalled-peers-fill-the-heap.md)
+- [With five voters, an acknowledgement counted after its node had forgotten it](bugs/acknowledgement-outlives-a-restart.md)
+- [Work that no limit counted (K2, H7, V2, V4, D10, K6, H3, V5, H6)](bugs/one-limit.md)
+- [`lag_seconds` left out the time without a coordinator](bugs/lag-after-an-election.md)
+- [A cluster was not `healthy` for as long as a backfill computed](bugs/unhealthy-during-a-build.md)
+- [A `--first-start` that was left in a script](bugs/first-start-left-in-a-script.md)
+- [A large `COPY` overwrote later writes](bugs/copy-overwrote-later-writes.md)
+- [Debezium drops changes as it resumes](bugs/debezium-drops-changes-as-it-resumes.md)
+- [Leaders moved between a backfill's scan and its checkpoint](bugs/leaders-move-between-stages.md)
+- [A voter forgot a change of voters, and committed entries were lost](bugs/forgotten-change-of-voters.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)

@@ -41,7 +41,7 @@ average of 64 to 83; one run each.
 | The first, with the coordinator killed during the load | 40 |
 
 After the third, `verify` found all 241 views right, and a backup of the restored cluster had the same rows by a sum of
-their hashes. The slower way stays for a backup with [a view that cannot be filled](bug-backup-not-restored.md).
+their hashes. The slower way stays for a backup with [a view that cannot be filled](bugs/backup-not-restored.md).
 
 ## Sources
 - **Positions.** The ledger had each source offset only as of the log's end, which is ahead of any point that can be read. It

@@ -1,6 +1,6 @@
 # What a DELETE by key counts
 
-**Since replaced.** The count that this page chose was wrong between connections. [It is now exact](bug-delete-count.md).
+**Since replaced.** The count that this page chose was wrong between connections. [It is now exact](bugs/delete-count.md).
 
 **Problem.** It reported the number of keys named, whether or not they had rows. Programs test that count, and ORMs raise an
 error on it. Yet it must stay blind, as ingest depends on its neither waiting for an epoch nor conflicting.

@@ -1,7 +1,7 @@
 # Debezium's transactions are committed by their ends
 
 **The problem.** A Kafka source committed cuts of offsets, and had to infer where Debezium's transactions ended: from a second of silence, and from counts that it kept in
-bounded memory ([the history](bug-kafka-transactions-in-parts.md)). The first run against a real connector, 3.7.1, showed torn totals after a crash, repeated rows after a lost connection,
+bounded memory ([the history](bugs/kafka-transactions-in-parts.md)). The first run against a real connector, 3.7.1, showed torn totals after a crash, repeated rows after a lost connection,
 rows that a second snapshot should have deleted, and rows lost under another key. The source said `streaming` throughout.
 
 **The rule now.** A table equals its origin at one of the origin's commits, or its source stops and names the cause and the remedy.

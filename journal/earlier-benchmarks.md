@@ -34,7 +34,7 @@ The host was busiest in the first run of `40f579d`, which widens its ranges: ove
 [With fewer of the fixes](results/20M-40f579d-and-the-fixes.txt), Larkspur's changes took 21.5 s against 22.5, and those of `parcels` 107 s against 85.
 
 **Fewer estimates were close.** Of the migrations of `parcels` that took over 3 s, 13 of 20 were within a factor of 2, against 16 of 20; with fewer of the fixes it was 15 of 19 against 14 of 20. At `14e6f9b` none passed a bound.
-[An earlier comparison](results/parcels-20M-40f579d-and-df27ff8.txt) had 6 of 18, and one bound passed in time, as [cold code was timed](bug-window-passed.md#cold-code).
+[An earlier comparison](results/parcels-20M-40f579d-and-df27ff8.txt) had 6 of 18, and one bound passed in time, as [cold code was timed](bugs/window-passed.md#cold-code).
 
 **Failovers cost more ingest.** On `parcels` at the full rate, with nodes killed throughout, [one run](promise-audit.md) at `1c15820` held 15,800 changes a second, and one at `40f579d` held 26,000.
 The worst lag was 9.0 s instead of 10.5. The later run shared its machine with builds, so it overstates the cost by an unknown amount.

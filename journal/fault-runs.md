@@ -80,4 +80,4 @@ Each was run once at `573ff2f9` with `--faults`, on 5 nodes and seven cores, at 
 | `larkspur` | 329999 | 0 | 0 | 5.7 | 1,077 |
 
 `DebeziumCrashIT` failed once in seven runs at a load of 65: its totals were right, but 45 s after the last kill it lacked 408 of 2,732 transfers. The cause is not known.
-It then passed nine runs of eight kills each at a load of about 30. A connector that [drops changes as it resumes](bug-debezium-drops-changes-as-it-resumes.md) would stop the source, and so fail that test too.
+It then passed nine runs of eight kills each at a load of about 30. A connector that [drops changes as it resumes](bugs/debezium-drops-changes-as-it-resumes.md) would stop the source, and so fail that test too.

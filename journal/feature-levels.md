@@ -33,4 +33,4 @@ and restored.
 
 **Not covered.** Hand-written layouts, such as the rows in a write, and messages are not walked; whoever changes them must ask for the level. A message
 that breaks the rule fails at its receiver and is never misread, but a write that does so would stop an old voter. A function
-whose *results* change between releases is [another matter](bug-state-under-other-semantics.md). Levels are never retired.
+whose *results* change between releases is [another matter](bugs/state-under-other-semantics.md). Levels are never retired.

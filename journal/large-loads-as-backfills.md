@@ -3,7 +3,7 @@
 **Problem.** A `COPY` of 3M rows under live views took 113 s, where a restore of 5.4M took 59. Both figures are from the engine before traces, and were not taken again.
 Such a load goes through the live epochs in parts of half a second. Each part probes every join and group below it, and adds a run to each.
 
-**Design.** Keep the [twins](bug-writes-behind-a-load.md), the locks and the one place in the log, and change only how the origins get the rows.
+**Design.** Keep the [twins](bugs/writes-behind-a-load.md), the locks and the one place in the log, and change only how the origins get the rows.
 Readers use the twins, so the origins may stand still, as the forks below [a patch](backfills-on-traces.md) do.
 
 1. The commit forks the twins, as now. Every origin below the load's tables is held from that point, and takes a snapshot.

@@ -1,6 +1,6 @@
 # Noticing a ledger that has gone its own way
 
-**Problem.** Raft keeps the logs equal, and nothing compared what the voters made of them. [One such case](bug-level-2-changed.md) lost a migration and its table, when the odd node came to lead.
+**Problem.** Raft keeps the logs equal, and nothing compared what the voters made of them. [One such case](bugs/level-2-changed.md) lost a migration and its table, when the odd node came to lead.
 
 **What is hashed.**
 

@@ -3,7 +3,7 @@
 **Problem.** Forty machines loaded 1.3M rows a second and were 90% idle, where they had once loaded 14M. Nothing below was run on forty machines, or on 32 cores.
 
 ## Two limits that did not grow with the cluster
-**300,000 unpublished rows.** [The fix for costly loads](bug-load-sliced-by-other-rows.md) used one number for the size from which a load is large, and for all smaller loads together.
+**300,000 unpublished rows.** [The fix for costly loads](bugs/load-sliced-by-other-rows.md) used one number for the size from which a load is large, and for all smaller loads together.
 An epoch began only every 250 ms, which makes 1.2M rows a second. Now:
 - All whole loads together may have 50,000 rows for each core that has a shard, and still only three seconds of work. A part of a large load may have a sixth of those rows, as before.
 - Each load in the backlog counts by the speed of its own tables. Otherwise a cheap one would take costly rows ahead of it for cheap.

@@ -234,7 +234,7 @@ has already seen the other point. `LargeTransactionIT` expected the `55000`, and
 **(k) A source's view was called 0.2 s behind, and lacked 7.6 s. Fixed (e878119).** The source had just caught up, and its commits were young
 but could not be read yet. `ProgressTest` has those figures. The window is short, so runs 56 and 57 are weak evidence.
 
-**(l) A `DELETE` gave the warning `01000` and not an exact count. [Since fixed](bug-delete-count.md), and at first partly (8e9f7d6).** It then waited if a swap or a failover has taken the point
+**(l) A `DELETE` gave the warning `01000` and not an exact count. [Since fixed](bugs/delete-count.md), and at first partly (8e9f7d6).** It then waited if a swap or a failover has taken the point
 before a load away. It still warns when the connection's own older writes are behind the load, as [documented](../docs/clients.md#differences-from-postgresql);
 that is the only such case left in the code, so we take run 60 for it. The audit counts the warning as `CLEAR_ERRORS`. Waiting would stop such writers for the rest of the load.
 
@@ -408,7 +408,7 @@ under half of what the others get, and other work took the machine's load to 94.
 
 **(ae) The upgrade stopped a right view, and rolled its migration back.** The first coordinator of the new release set aside a view of whole numbers, with a join on
 a formula and a left join, as "computed by another release". It could not be read for 14 s, and its admitted patch exited with 4. No flag allowed a stop. Most likely the new
-planner plans it otherwise (`OutdatedViews`). The documents allow the setting aside, but P55 says that no migration is lost. [It has been fixed since](bug-state-under-other-semantics.md#right-views-were-set-aside-and-their-migrations-rolled-back).
+planner plans it otherwise (`OutdatedViews`). The documents allow the setting aside, but P55 says that no migration is lost. [It has been fixed since](bugs/state-under-other-semantics.md#right-views-were-set-aside-and-their-migrations-rolled-back).
 
 **(af) After each failover the Kafka source took 6 to 21 s to read again**, so its views lagged by up to 34.9 s, which was during a reset. Twice it retried while the broker was up, as `describeConfigs`
 had timed out after 5 s. The check holds Kafka's records to P3's 10 s, though the documents promise only that the lag is told. The 52.1 s include 40 s of the broker's outage:
@@ -438,7 +438,7 @@ that is read-only), D9, D11, D12, D13, D14, D15, D17 and K15. Another cluster ma
 ## 2027-01-05: the referee at the full rate, at 0caf2410, and the simulation
 
 The referee ran `parcels` with `--faults --rows 20000000 --rate 60000 --checks 0 --no-verify --seed 5` on an idle machine. **It was stopped after 6 of the 12 changes**,
-before its verdict on lag. The logs showed [what a failover owed](bug-failover-at-the-full-rate.md). Healthy nodes were also called slow 13 times in 7 minutes,
+before its verdict on lag. The logs showed [what a failover owed](bugs/failover-at-the-full-rate.md). Healthy nodes were also called slow 13 times in 7 minutes,
 as all five shared 32 saturated cores, and most such verdicts cost a generation. That is not mended.
 
 At 71eb3026 the simulation ran from seed 700001, with `-Dsimulation.seeds=3500`. No read was wrong and no write lost. Ten seeds rolled back a hold, and one threw in `VoterKeeper`.
@@ -539,7 +539,7 @@ Linux honours only within one `autogroup`, so some took two cores each. From 14 
 
 **The referee** ran `parcels` with `--faults --rows 20000000 --rate 60000 --checks 0 --no-verify --seed 5` to its end: 12 changes, each with a fault, at a load average of up to 60.
 It found **nothing wrong**, though it compared no contents. A write took at most 6.0 s to be acknowledged, and 9.0 s to appear. **Ingest fell short:** it held 15,768 of 60,000 changes a second,
-against 26,000 on an idle machine before [writers were made to wait for a failover's sake](bug-failover-at-the-full-rate.md). How much of that each cause cost was not measured.
+against 26,000 on an idle machine before [writers were made to wait for a failover's sake](bugs/failover-at-the-full-rate.md). How much of that each cause cost was not measured.
 Pauses of 1.1 to 2.7 s for garbage collection came with the loss of a healthy coordinator's lead five times. Nodes were called slow at least ten times. No other seed was run.
 
 **The list** ran with `--seed 2869 --jobs 7`, at a load average of up to 178. No bound was changed. All 36 checks were judged, and 33 held.
@@ -578,8 +578,8 @@ Pauses of 1.1 to 2.7 s for garbage collection came with the loss of a healthy co
 
 **(aq) On starved cores, `mixture` recovered slowly.** A JVM took 6 to 8 s there to log its first line.
 - After the last kill of all, the three nodes had no coordinator for 72 s from when the last served SQL, and the cluster was not healthy after 120 s. The term rose only by two, and nothing was logged.
-  **No cause was found** then; [it was later](bug-no-coordinator-after-a-restart.md). In the second run such elections took 4 and 6 s.
-- After the first kill of all, the status said healthy 8 s before any read was answered, and 16 s before a write was acknowledged. A follower was killed in between. That is [mended](bug-no-coordinator-after-a-restart.md).
+  **No cause was found** then; [it was later](bugs/no-coordinator-after-a-restart.md). In the second run such elections took 4 and 6 s.
+- After the first kill of all, the status said healthy 8 s before any read was answered, and 16 s before a write was acknowledged. A follower was killed in between. That is [mended](bugs/no-coordinator-after-a-restart.md).
 - Beside a `COPY`, a rebuild and a node that was catching up, views lagged by 17.3 s, and a transaction on the counter waited 17.5 s.
 
 **(ar) Three times `apply` had not ended after 240 s**, as in (al). Two migrations stood at 99% beside one `COPY` after another, and the third was queued. One was then cancelled, which counts against P37 only because
@@ -667,7 +667,7 @@ Each was made once, on a shared machine, by someone who made or attacked a fix, 
 | `vouch`, `disks`, `access` | 245148c7 | 4471 | Held |
 | `slow`, `kafka` | after the fix of false verdicts of "slow" | 2869 | Held |
 | `large`, `large_faults` | 6e9b0a66 | 4177 | Held |
-| `mixture` | about 6e9b0a66 | 2869 | **P3, P5, P34 and P44 broken.** Two `apply`s [passed 240 s](bug-migration-begins-during-a-load.md#a-migration-ended-only-after-a-load), and a view said that it was catching up for 133 s beyond that |
+| `mixture` | about 6e9b0a66 | 2869 | **P3, P5, P34 and P44 broken.** Two `apply`s [passed 240 s](bugs/migration-begins-during-a-load.md#a-migration-ended-only-after-a-load), and a view said that it was catching up for 133 s beyond that |
 | The probes of the group `changes` | about 6e9b0a66 | | 19 of 19 passed |
 | Random edits against PostgreSQL (`edits --random`) | about c0c0a211 | 201 new ones | 200 passed, and one was void, as PostgreSQL timed out. An earlier run was discarded: the tree was built under it, which failed one seed |
 | The clients | about c0c0a211 | | 16 of 16 passed |
@@ -828,11 +828,11 @@ Further testers then took each fix and most of its repairs, and found more, many
 |---|---|
 | 5c491d5e | Passed |
 | a51ca553 | Failed: a test that was expected to fail passed, as its bug had just been fixed |
-| bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged. [The cause was mended later](bug-busy-node-called-slow.md#a-node-that-had-just-started-was-called-slow) |
+| bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged. [The cause was mended later](bugs/busy-node-called-slow.md#a-node-that-had-just-started-was-called-slow) |
 | ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm` |
 
 **Seed 41** rolled a migration back "without cause". We first took that for an error of the simulation's audit, and let the audit allow it. The reviewer of that change showed that
-[the system was at fault](bug-buffered-write-ends-a-migration.md). The audit is again as it was, and the seed passes with the fix.
+[the system was at fault](bugs/buffered-write-ends-a-migration.md). The audit is again as it was, and the seed passes with the fix.
 
 **The referee's failovers at the full rate**, on `parcels` with seed 611, beside the full tests and just after 9420f857: 0 wrong, and the longest lag was 7.4 s. It held 22,445 of the 60,000 changes a second, and so exited with 1.
 
@@ -855,7 +855,7 @@ It had no window, and was admitted with an estimate of 159 s and a bound of 577 
 - `apply` said "3.3k rows/s" and "about 44 s left" while the migration advanced by about 1,200 rows a second.
 
 ## 2027-01-06: after that check
-Later came three fixes to how an `apply` is taken up, and [one for a write during a backfill](bug-buffered-write-ends-a-migration.md). After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
+Later came three fixes to how an `apply` is taken up, and [one for a write during a backfill](bugs/buffered-write-ends-a-migration.md). After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
 Not run in this round's last days: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
 and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.
 
@@ -870,7 +870,7 @@ A tester ran each once, with `--seed 738419`, on four cores. The load was up to 
 | `team` | 4,839 | 9,205 | 16 | 6.3, 5.8 | Held |
 
 **(be) After a kill of all, views that were set aside had no rebuild for 43 s**, where the judge allows 30. For 28 s there was no coordinator, and the judge also counts the 7 s of those in which no node served.
-Nothing hung: [a cold start on few cores takes that long](bug-no-coordinator-after-a-restart.md#views-that-were-set-aside-waited-43-s-for-their-rebuild-not-fixed). It stands as broken, and the judge was not changed.
+Nothing hung: [a cold start on few cores takes that long](bugs/no-coordinator-after-a-restart.md#views-that-were-set-aside-waited-43-s-for-their-rebuild-not-fixed). It stands as broken, and the judge was not changed.
 To find that, `heavy` was run twice more with that seed, on three cores with added logging, and busy loops from the kill on. Both broke P3 and nothing else: the first in the same way, with 76 s.
 The second had more snapshots, and took 74 s there on a busier machine. Its longest wait was one of 75 s, as in (ax).
 
@@ -946,7 +946,7 @@ This is after the last fix. They ran together with `--seed 552817`, beside the f
 | `crashes` | 2,265 | 6,170 | 27.7, 19.3 | **P3 and P10 broken. P5 and P34 too:** a change with a share of 8% had not ended after 240 s, as in (bd) |
 | `pauses` | | | | Stopped after 580 s, and not judged |
 
-`.ci/run` failed at f30c1b4c, in `MembershipIT`, for [a bug that is now fixed](bug-look-kept-a-node-from-starting.md). It passed at ff24bfe4.
+`.ci/run` failed at f30c1b4c, in `MembershipIT`, for [a bug that is now fixed](bugs/look-kept-a-node-from-starting.md). It passed at ff24bfe4.
 Still not run: the referee on `larkspur` with faults, a second new seed of its failovers at the full rate, and the whole list on a quiet machine after the last fixes.
 
 ## 2027-01-08: `upgrade`, rewritten for the upgrade that stops the cluster
@@ -1093,7 +1093,7 @@ The judge blamed all five doctored copies of the records of `subscribers` and `s
 
 **(bt) `zones` broke P7, P12, P33, P35, P50 and P82: a committed swap was overwritten.** `apply` exited with 0, and nine later reads showed the old version. A node that had been killed as leader
 came back, took a change of voters into its log, and went on with the old voters. It then won an election without a true majority. An acknowledged write could have gone the same way.
-Our first guess was a repeated append. A test with a truncated log [reproduced it](bug-forgotten-change-of-voters.md) in 5 s.
+Our first guess was a repeated append. A test with a truncated log [reproduced it](bugs/forgotten-change-of-voters.md) in 5 s.
 The cluster was also not healthy 120 s later, probably as one voter had committed what was overwritten. That was not traced.
 With the fix, the same seed held at 225968e0. That alone proves little, as the killed leader need not have had an uncommitted entry.
 

@@ -43,7 +43,7 @@ A removed source keeps its tables, as it goes on from its position if it is decl
 
 ## The synchronous standby
 A source that could be its origin's standby had to confirm commits that it could not yet see, and guess from `pg_locks` whether they had edited the catalog. It
-[still hung](bug-copy-waits-for-its-own-standby.md). It now stops while `synchronous_standby_names` can choose it, and that code is gone. **The cost:** a server that says `*` must name its standbys.
+[still hung](bugs/copy-waits-for-its-own-standby.md). It now stops while `synchronous_standby_names` can choose it, and that code is gone. **The cost:** a server that says `*` must name its standbys.
 
 ## The outside check of real origins
 Its 51 cases were run unchanged at `21bf25e9`, and 48 passed. The other three pass in a copy with two changes:

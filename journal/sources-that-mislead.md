@@ -13,7 +13,7 @@ each case about on a real server.
   disk only recovers from a crash, and keeps its timeline.
 - **Reading the last stretch again** catches that too. The slot is on the restored disk, so it stands before the branch. We
   begin the stream there, and the last transaction before our position must come again, with the same commit time. It costs
-  nothing in the usual case, where the slot stands at the position. It missed a slot that somebody made anew after the branch, which is [now checked too](bug-source-misses-origin-changes.md).
+  nothing in the usual case, where the slot stands at the position. It missed a slot that somebody made anew after the branch, which is [now checked too](bugs/source-misses-origin-changes.md).
 
 We do all three. We first meant to confirm the slot one transaction late, so that there would always be one to compare. That
 would make the server keep its whole log while our tables are quiet, and is not needed: an old slot is old of itself.

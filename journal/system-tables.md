@@ -28,4 +28,4 @@ which would cancel the wrong connections. So the query computes only their argum
 
 SQL gained real arrays at the same time. The catalogs still use text for theirs, and guess from a column's name whether the
 elements are numbers. Declaring those columns as arrays would remove most of the rewriting, but PostgreSQL's `int2vector` starts
-at 0 and prints without braces, which drivers rely on. That [gave wrong answers](bug-catalog-dialect.md), and now only vectors are texts.
+at 0 and prints without braces, which drivers rely on. That [gave wrong answers](bugs/catalog-dialect.md), and now only vectors are texts.

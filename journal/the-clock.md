@@ -18,4 +18,4 @@ That needs no new operator, such as a range scan of an ordered index, and in ret
 **Wrong guess.** We took a `GROUP BY` to be enough to store those small relations. The planner saw that it changed nothing, and removed
 it: a tick then wrote 3,715 to 7,425 entries over a table of 3,000 rows. With `Sort.fence` it reads and writes under 200, for all 20 queries of `ClockTest`.
 
-**What it costs.** A formula over the time has no check, which would visit every row each second, so [each read looks for its failures](bug-failures-beside-the-time.md).
+**What it costs.** A formula over the time has no check, which would visit every row each second, so [each read looks for its failures](bugs/failures-beside-the-time.md).

@@ -15,5 +15,5 @@ itself frozen accuses nobody.
 a second between random pairs, which leaves nothing to batch, the sender's loop included. While 64 MB messages flowed at
 746 MB/s, small calls on the same connection took 8 ms at the median and 249 ms at worst, and no connection broke.
 
-**Limit.** Queued bytes are bounded for each connection (130 MB or an eighth of the heap), and [for the node](bug-stalled-peers-fill-the-heap.md). A
+**Limit.** Queued bytes are bounded for each connection (130 MB or an eighth of the heap), and [for the node](bugs/stalled-peers-fill-the-heap.md). A
 connection that passes a bound is broken, as dropping one message would leave a hole in its lane.

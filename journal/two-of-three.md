@@ -35,7 +35,7 @@ from a history that had itself been undone. No rule survives that, and the model
 **What the model missed.** Ratis refuses its vote to a node that its own log does not name. Two disks from the time of the pair therefore
 never elected the third node, though it was back. `TwoOfThreeTest` found that, and such a node now votes without Ratis.
 
-It also missed that Ratis ends a move at an election, committed or not. [The rule is stricter since](bug-elections-during-changes-of-voters.md).
+It also missed that Ratis ends a move at an election, committed or not. [The rule is stricter since](bugs/elections-during-changes-of-voters.md).
 
 ## When the vote goes
 With two voters, the third cannot stand in for either. For a node whose process has ended that costs next to nothing, as it would have to hear from both
@@ -48,4 +48,4 @@ With one node dead for 10 s, restarting another paused writes for 6.3 s on a bus
 What is left needs a person, and `shunt vouch` gives the survivors a floor from their own logs. It is a message to running processes. A flag would stay in
 a service file, and a file would come back with an old disk. Logging in needs the users, which only a coordinator knew, so each node now saves them.
 
-**Not covered.** If the operator is wrong, a survivor's replicas can be ahead of its log. That went unnoticed at first: see [the fix](bug-replicas-ahead-of-the-log.md).
+**Not covered.** If the operator is wrong, a survivor's replicas can be ahead of its log. That went unnoticed at first: see [the fix](bugs/replicas-ahead-of-the-log.md).

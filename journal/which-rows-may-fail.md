@@ -1,8 +1,8 @@
 # Which rows may fail a view
 
 **The problem.** A failure is noted where it is computed, and not where it is used. So each shape of query got a guard that keeps unused rows from it: 15 files, and
-11% more stores in drawn views. Nine tests were still expected to fail, and the last three guards had been [taken out](bug-filters-came-too-late.md#joins-by-an-inequality-and-a-comma-before-a-limit),
-as they made valid views work through products. From the other side, [checks](bug-order-hid-a-failure.md) made a view fail for a key of an `ORDER BY` that decides none of its rows.
+11% more stores in drawn views. Nine tests were still expected to fail, and the last three guards had been [taken out](bugs/filters-came-too-late.md#joins-by-an-inequality-and-a-comma-before-a-limit),
+as they made valid views work through products. From the other side, [checks](bugs/order-hid-a-failure.md) made a view fail for a key of an `ORDER BY` that decides none of its rows.
 With them a view over a large join was no longer fresh after 30 s, where it had been in 2.6 s.
 
 **A wrong guess.** We had held that PostgreSQL "always answers" those nine, having tried four sets of `enable_*`. We ran each under 1,500 drawn settings that also

@@ -9,7 +9,7 @@ final class BudgetFlags {
     // This limit and the next two refuse a change before it starts; that gain was not measured. Off, as only you know
     // what you can spare, and with one, apply samples again and may scan a join's stores for up to 20 s. Set one when a
     // change must end in time, or when disk or memory is short. See journal/estimates.md and
-    // journal/bug-large-keys-pass-the-disk-limit.md.
+    // journal/bugs/large-keys-pass-the-disk-limit.md.
     @Option(
             names = "--window",
             paramLabel = "DURATION",

@@ -27,7 +27,7 @@ final class PlanFlags {
 
     // Lets a change drop base data; there is no gain to measure. Off, as a slip in a folder would then lose rows for
     // good. Turn it on for one apply, when you mean to lose what its plan lists. See
-    // journal/bug-queued-plan-drops-unseen-data.md and docs/changes.md.
+    // journal/bugs/queued-plan-drops-unseen-data.md and docs/changes.md.
     @Option(names = "--allow-data-loss", description = "Base tables and their columns may be dropped.")
     private boolean allowDataLoss;
 

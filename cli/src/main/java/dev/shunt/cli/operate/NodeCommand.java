@@ -60,7 +60,8 @@ public final class NodeCommand implements Callable<Integer> {
     private Optional<Integer> shards = Optional.empty();
 
     // Lets empty disks found a cluster; there is no gain to measure. Off, so that a cluster whose disks are all missing
-    // waits, and does not come up empty. Turn it on for a new cluster. See journal/bug-first-start-left-in-a-script.md.
+    // waits, and does not come up empty. Turn it on for a new cluster. See
+    // journal/bugs/first-start-left-in-a-script.md.
     @Option(
             names = "--first-start",
             description = "Found a new cluster if the folders of all its voters are empty. It changes no other start.")
@@ -84,7 +85,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     // A way back in; there is no gain to measure. Off, as whoever knows the first password would be an admin again.
     // Turn it on for one node when all admins' passwords are lost, and restart without it afterwards. No journal entry
-    // covers that; see docs/security.md. It also allows a vouch: see journal/bug-logins-outlive-their-rights.md.
+    // covers that; see docs/security.md. It also allows a vouch: see journal/bugs/logins-outlive-their-rights.md.
     @Option(
             names = "--allow-first-password",
             description = "For a lost password: on this node, user shunt logs in with the first one in --credentials.")
@@ -92,7 +93,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     // Lets a secured cluster be vouched for while nodes are missing; there is no gain to measure. Off, as only those
     // nodes may know that the admin was dropped. Turn it on for the one node that takes the vouch, and off again
-    // afterwards. See journal/bug-logins-outlive-their-rights.md.
+    // afterwards. See journal/bugs/logins-outlive-their-rights.md.
     @Option(
             names = "--allow-vouch",
             description =

@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * Tells where PostgreSQL's connector may have dropped changes as it started again. The offset that it saves with a {@code BEGIN} is
  * the LSN of the commit before. If one of the transaction's changes has that very LSN, it takes all up to there for sent, and the end
- * counts only the rest. See journal/bug-debezium-drops-changes-as-it-resumes.md.
+ * counts only the rest. See journal/bugs/debezium-drops-changes-as-it-resumes.md.
  */
 final class Resumes {
     /** The time in which a transaction had begun, and nothing of it had been sent for the source's tables. */

@@ -1,44 +1,0 @@
-# A heavy write held up all views and writers for over 10 s before its view was set aside
-
-**How it showed.** In the scenario `heavy` of the [promise check](promise-audit.md), item (t), two to four generations were abandoned for one `INSERT`.
-Each took 2.4 to 5.4 s on cores of its own, and nothing was published meanwhile.
-
-**Causes.**
-- A join made the pairs of a hot key one by one until they passed the limit, though it could have multiplied two numbers.
-- The parts of a failed epoch began at the checkpoint, so up to 5 s of innocent writes were replayed a transaction at a time.
-- Beside a migration, the first failure only shrank its pieces, and later parts had pieces again.
-
-**Fix.** `KeyDelta` counts the pairs of a key with many changes beforehand, and fails at once if they are certain to pass the limit. One key may have
-24 million, however many cores the node has. `Splits` divides only the epoch that failed, what was published is replayed whole, and no migration works
-inside a split. The number of generations is two, or three if a migration alters the store, but each is short.
-
-**Tests.** `NodeLimitTest.aKeyWithTooManyPairsIsStoppedBeforeTheyAreMade` and the case after it, and `SplitsTest`.
-With the same seed, the longest lag in `heavy` fell from 13.3 s to 3.9 s, and every promise held. Both were single runs on five cores of a busy machine.
-
-**Cost.** The partners of a key with 32 or more changes are gone through once more. On a large node, a write with over 24 million pairs of one key now
-sets its view aside, where it held up all views until it was done.
-
-**Still open.** Work that cannot be counted beforehand, such as one row with millions of partners, still runs up to the limit twice.
-
-## Many costly views (K6's remainder)
-**How it showed.** Each view has its own allowance of time. With 60 views that each hash 10 kB for a row, one `COPY` of 24,000 rows left an unrelated table 31.3 s behind, and nothing was set aside.
-
-**Fix.** The readers of one store take its changes in turn, a batch at a time. So the first batches show what all will take, and who takes it. Once a pass has used 2 s,
-`PassForecast` fails the epoch if it would take over 7 s, judged by the quickest of the last three batches. All the costly readers are blamed at once, and the cheap ones are spared.
-A pass that would have left the other views fresh is let finish.
-
-**Test.** `PassForecastTest`. In the case above the lag was 10.5 s, on four busy cores that all three nodes shared, so that each of the two tries took 3.5 s. The 60 views were back a minute later. Both were single runs.
-
-**Cost.** Views that would have taken 7 to 10 s are set aside too. The first batch of a pass is smaller. No format changes.
-
-**Two bugs in the fix.** Costly rows often lie together, so 600 of them at the start of 20,000 had ten views set aside for a pass of 3 s. The last batch before a verdict is now drawn evenly from all the rows that
-are left. And time was sampled every 2 ms, so among many readers a cheap one could be charged with a neighbour's turn, and blamed. Once a pass is costly, each turn is now timed by itself.
-`PassForecastTest` has a case for each. They cost one more batch before the verdict, and two readings of the processor's clock for each turn of a costly pass.
-
-**Still open.** The limit is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, or without a known count of rows
-(`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
-The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.
-
-K6's own probe once left another table 10.6 s behind, on three cores of an overloaded machine. At 118a1670 it was 6.7 s on three cores, in one run. Its `COPY` is applied in slices, so the fix above is not the reason.
-A part of a load is sized by the time that the last one took, for at most 2 s. If other work then takes five sixths of the processors, it holds up all other writes for over 10 s
-(`CostlyLoadTest.andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile`). Smaller parts would only move that factor.

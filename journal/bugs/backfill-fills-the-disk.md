@@ -1,0 +1,45 @@
+# M6: a change that could not fit the disk was admitted
+
+**How it showed.** On a disk of 700 MB a plan said "up to 1051MB", and was admitted with no flag. Its backfill filled the disk, a new generation began,
+and so on without end. Once backfills [saved their ranges](backfill-starts-again.md) it got worse: 85 generations, a node's exit, and 83 s without a write.
+
+**Cause.** With no limit set, the disk was judged by two fifths of the count, in the hope that the rows would compress.
+
+**Fix.** It is judged by the count itself, which has what is spilled and what is saved.
+
+**Test.** `KnownBudgetBugsTest.aChangeThatCannotFitTheDiskIsRefused`.
+
+## The count was too low
+Measured on the disk itself, the same change took 2,073 MB at its peak, where 561 MB were expected and the bound was 1,404 MB. Rows are spilled twice, uncompressed, and
+are then saved twice. The count had half of each, and took every row to shrink to three fifths, which a long text does not.
+
+**Fix.** `Footprint.peakBytes` has all four copies. `PackedSize` counts long texts whole unless they repeat, tries how well they compress, and counts integers by their range.
+
+**Test.** `KnownBudgetBugsTest.thePeakHasWhatIsSpilledAndWhatIsSaved`.
+
+**Cost.** More is refused on a tight disk. Integers in sequence still take several times less than is counted. The spill is judged but not reserved against writers, as
+no checkpoint tells how much of it has been used.
+
+## If the disk fills all the same
+An estimate can be wrong, and somebody else can take the room. Such a backfill was retried without end, and each try stopped every view.
+
+**Fix.** When a generation ends for lack of room, or a node has under 64 MB free and has saved more than that for a migration, `FullDisks` pauses all builds
+for 10 s. If the migration then fails again, or the disk is still that full, it is rolled back and says why. Of several, the largest goes first. Without the pause, a
+disk that somebody else had filled for half a second ended a migration. A failure is forgotten after a minute, if the build has got further. If the migration only
+built views that are set aside, those fail and say why, and are tried again ever more seldom; the cluster would otherwise fill the disk again within seconds.
+A disk that is full without the migration is waited for, as before, unless
+the migration has to spill to it. A spill leaves the last 32 MB to the log, so that the node does not exit.
+
+**Test.** `FullDiskTest`.
+
+**Cost.** A migration that would have ended within a disk's last 64 MB may be rolled back. Writers wait up to 10 s longer for the room that a rollback frees.
+
+## The way back from a rebuild
+It cannot be rolled back in turn, and was retried every 10 s. Each try filled the disk, stopped writers and ended a generation.
+
+**Fix.** `WayBackRetries` waits until the fullest node has 64 MB more free than at the last try, or than it has had since. Otherwise the pause doubles, up to 11 minutes.
+While another migration has something to build, the pause stays at 10 s, as all builds share their epochs.
+
+**Tests.** `FullDiskTest.untilThenItDoesNotFillTheDiskAgain` and the case after it.
+
+**Cost.** If room is made on another node than the fullest, the views stay stopped until the pause is over. A new coordinator starts again at 10 s.
