@@ -55,3 +55,7 @@ What is left, worst first:
 4. **A spare's third copy often failed:** about 1,100 transfers by the end of the first build. In 386 the spare's folder had been closed, probably as the coordinator discards it once the three placed replicas are current.
 5. **Change 12 passed its bound on disk,** 951 MB against 340. Its ranking has few partitions, so the likely cause is several large ones on one node. The count allows for one.
 6. **Loads stayed at 8.5M rows a second** with forty loaders in place of twenty.
+
+## The third question
+Do run files survive a real power cut, which drops what was not flushed, and what do a cut, a frozen coordinator and a lost zone cost in mid-change when each node has gigabytes?
+On one machine a killed process keeps its page cache, and repairs cross no network. Fifteen machines are the fewest that have five voters, spares and several copysets in each of three zones.
