@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  */
 public final class Canaries implements SpeedGauge {
     private static final Duration TICK = Duration.ofMillis(250);
+    private static final int TICKS_IN_A_SECOND = 4;
     private static final int TICKS_IN_WINDOW = 16;
     /** Under half the window, so that one pause, however long, is not taken for slowness. Two in a row are. */
     private static final int MOST_TICKS_FOR_A_PAUSE = 6;
@@ -42,10 +43,11 @@ public final class Canaries implements SpeedGauge {
     private final MovingMedian timesLessCollections = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian diskTimes = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian networkTimes = new MovingMedian(TICKS_IN_WINDOW);
+    private final CapacityGauge capacity = new CapacityGauge();
     private Duration due;
     private Duration askedAt;
     private Duration collectionTime;
-    private boolean computing;
+    private long ticks;
     private volatile Optional<Resource> slowIn = Optional.empty();
     private Latencies latest = Latencies.NONE;
 
@@ -79,6 +81,11 @@ public final class Canaries implements SpeedGauge {
             sample();
         }
         return latest;
+    }
+
+    @Override
+    public Optional<Capacity> capacity() {
+        return capacity.read();
     }
 
     private CompletableFuture<?> echo() {
@@ -142,9 +149,11 @@ public final class Canaries implements SpeedGauge {
         echoes.askTheOthersIfUnanswered();
         network.runUnlessRunning();
         // Half as often, which keeps it to 2% of a core.
-        computing = !computing;
-        if (computing) {
+        if (ticks % 2 == 0) {
             processor.runUnlessRunning();
+        }
+        if (++ticks % TICKS_IN_A_SECOND == 0) {
+            hardware.processorTimes().ifPresent(times -> capacity.add(times, loop.now()));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.health;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The two canaries that need no other node. No method blocks. */
@@ -13,4 +14,7 @@ public interface Hardware {
 
     /** For how long the garbage collector has stopped this process, since it started. */
     Duration collectionTime();
+
+    /** Empty where the system does not tell. */
+    Optional<ProcessorTimes> processorTimes();
 }

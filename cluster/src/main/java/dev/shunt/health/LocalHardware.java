@@ -1,5 +1,6 @@
 package dev.shunt.health;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.loop.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,7 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -23,6 +26,9 @@ public final class LocalHardware implements Hardware {
     /** About 9 ms. A thread that wakes gets one tick of the scheduler, 4 ms, however busy the cores are. */
     private static final int ROUNDS = 5_000_000;
 
+    /** So short that most are not interrupted, by the scheduler or by a hypervisor. */
+    private static final int SLICES = 50;
+
     /** About five seconds of canaries. */
     private static final int FAILURES_THAT_CONDEMN = 20;
 
@@ -31,10 +37,12 @@ public final class LocalHardware implements Hardware {
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .toList();
 
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Path file;
     private final Consumer<IOException> onFailedDisk;
     private final AtomicInteger failures = new AtomicInteger();
     private final Executor threads = Executors.newFixedThreadPool(2, Urgency.BULK.daemons("canary-"));
+    private volatile Duration usualSlice = Duration.ZERO;
 
     /** {@code onFailedDisk} hears when one flush after another meets an error that will not pass, as a full disk would. */
     public LocalHardware(Path file, Consumer<IOException> onFailedDisk) {
@@ -44,7 +52,7 @@ public final class LocalHardware implements Hardware {
 
     @Override
     public CompletableFuture<?> compute() {
-        return CompletableFuture.supplyAsync(LocalHardware::shuffleBits, threads);
+        return CompletableFuture.supplyAsync(this::timeSlices, threads);
     }
 
     @Override
@@ -59,9 +67,31 @@ public final class LocalHardware implements Hardware {
                 .sum());
     }
 
-    private static long shuffleBits() {
+    @Override
+    public Optional<ProcessorTimes> processorTimes() {
+        return ProcFiles.read(
+                Path.of("/proc"),
+                Runtime.getRuntime().availableProcessors(),
+                Duration.ofNanos(system.getProcessCpuTime()),
+                usualSlice);
+    }
+
+    private long timeSlices() {
         long bits = System.nanoTime();
-        for (int round = 0; round < ROUNDS; round++) {
+        long[] nanos = new long[SLICES];
+        for (int slice = 0; slice < SLICES; slice++) {
+            long start = System.nanoTime();
+            bits = shuffleBits(bits);
+            nanos[slice] = System.nanoTime() - start;
+        }
+        Arrays.sort(nanos);
+        usualSlice = Duration.ofNanos(nanos[SLICES / 2]);
+        return bits;
+    }
+
+    private static long shuffleBits(long seed) {
+        long bits = seed;
+        for (int round = 0; round < ROUNDS / SLICES; round++) {
             bits ^= bits << 13;
             bits ^= bits >>> 7;
             bits ^= bits << 17;

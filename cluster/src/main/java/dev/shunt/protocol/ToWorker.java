@@ -19,6 +19,7 @@ import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.health.Capacity;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
 import dev.shunt.replica.Followers;
@@ -148,6 +149,7 @@ public interface ToWorker {
             int staleOrders,
             List<Long> openLoads,
             Latencies latencies,
+            Optional<Capacity> capacity,
             Optional<Resource> slowIn,
             List<Trail.Death> deaths,
             List<StoreId> interruptedIn,

@@ -185,6 +185,7 @@ public final class Worker {
                 staleOrders,
                 readers.openLoads(),
                 speed.read(probe.slowIn()),
+                speed.capacity(),
                 slowIn,
                 trail.deaths(),
                 trail.interruptedIn(),

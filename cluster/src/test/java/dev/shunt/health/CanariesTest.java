@@ -93,6 +93,11 @@ class CanariesTest {
         public Duration collectionTime() {
             return Duration.ZERO;
         }
+
+        @Override
+        public Optional<ProcessorTimes> processorTimes() {
+            return Optional.empty();
+        }
     }
 
     private final class Links implements Transport {

@@ -9,8 +9,10 @@ import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.health.Canaries;
+import dev.shunt.health.Capacity;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
+import dev.shunt.health.SpeedGauge;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.load.KeyReader;
 import dev.shunt.load.LoadFiles;
@@ -77,6 +79,8 @@ final class SimulatedCluster implements Observer {
 
     /** For the processes that start from now on. */
     Duration timeToWarmUp = Duration.ZERO;
+
+    final Map<NodeId, Capacity> capacities = new HashMap<>();
 
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
@@ -232,7 +236,7 @@ final class SimulatedCluster implements Observer {
                 replicas,
                 loadFiles,
                 gateway,
-                slowIn -> read(process, slowIn),
+                gaugeOf(process),
                 new SimulatedColdStart(threads.loop(), timeToWarmUp));
         worker.start();
         if (hasCanaries) {
@@ -268,8 +272,18 @@ final class SimulatedCluster implements Observer {
         return nodes().stream().filter(members::containsKey).toList();
     }
 
-    private Latencies read(NodeProcess process, Optional<Resource> slowIn) {
-        return hasCanaries ? canaries.get(process).read(slowIn) : Latencies.NONE;
+    private SpeedGauge gaugeOf(NodeProcess process) {
+        return new SpeedGauge() {
+            @Override
+            public Latencies read(Optional<Resource> slowIn) {
+                return hasCanaries ? canaries.get(process).read(slowIn) : Latencies.NONE;
+            }
+
+            @Override
+            public Optional<Capacity> capacity() {
+                return Optional.ofNullable(capacities.get(process.node()));
+            }
+        };
     }
 
     private Operator.Door anyDoor() {

@@ -3,9 +3,11 @@ package dev.shunt.simulation;
 import static java.time.Duration.ofMillis;
 
 import dev.shunt.health.Hardware;
+import dev.shunt.health.ProcessorTimes;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.NodeProcess;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -35,5 +37,10 @@ final class SimulatedHardware implements Hardware {
     @Override
     public Duration collectionTime() {
         return process.collectionTime();
+    }
+
+    @Override
+    public Optional<ProcessorTimes> processorTimes() {
+        return Optional.empty();
     }
 }

@@ -218,6 +218,7 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
+        choice.reviewSpeeds();
         coldNodes.review(leadersOf(driver));
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
@@ -234,7 +235,7 @@ public final class Generations {
     /** Empty if none is wanted. A node that leads nothing costs only its share, so a long pause must first have been saved up. */
     private Optional<Duration> pauseWorthAHandover(EpochDriver driver) {
         List<NodeId> leaders = leadersOf(driver);
-        boolean isUneven = disks.isEmpty() && choice.allReplicasAreReady() && !choice.approves(leaders);
+        boolean isUneven = choice.canImproveOn(leaders);
         evenAt = isUneven ? evenAt : term.loop().now();
         if (term.ledger().needsEpochBeforeLoad()) {
             return Optional.empty();

@@ -1,28 +1,71 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.coordinator.placement.PlacementPolicy;
+import dev.shunt.coordinator.placement.LeaderBalancer;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.health.Capacity;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Which nodes should lead the shards, as things stand. */
-record LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks) {
+final class LeaderChoice {
+    private static final Duration SPEED_REVIEW_INTERVAL = Duration.ofSeconds(1);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final FailingDisks disks;
+    private final LeaderBalancer balancer;
+    private Duration speedsReviewedAt;
+
+    LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks) {
+        this.term = term;
+        this.roster = roster;
+        this.disks = disks;
+        speedsReviewedAt = term.loop().now();
+        balancer = new LeaderBalancer(term.transport().self(), speedsReviewedAt);
+    }
+
+    void reviewSpeeds() {
+        if (term.loop().since(speedsReviewedAt).compareTo(SPEED_REVIEW_INTERVAL) < 0) {
+            return;
+        }
+        speedsReviewedAt = term.loop().now();
+        var capacities = new TreeMap<NodeId, Capacity>();
+        roster.reports().forEach((node, report) -> report.capacity().ifPresent(known -> capacities.put(node, known)));
+        SortedSet<NodeId> usable = roster.usable();
+        preferred(shard -> placed(shard, usable), this::shouldNotLead)
+                .ifPresent(candidates -> balancer.review(capacities, candidates, speedsReviewedAt));
+    }
+
+    /** Whether a new generation would have better leaders, and is not better put off until more replicas are ready. */
+    boolean canImproveOn(List<NodeId> leaders) {
+        if (!disks.isEmpty()) {
+            return false;
+        }
+        return allReplicasAreReady()
+                ? !approves(leaders)
+                : readyCandidates(this::shouldNotBeginToLead)
+                        .filter(candidates -> balancer.canRelieve(leaders, candidates))
+                        .isPresent();
+    }
+
     /** Whether these are the best placed. */
     boolean approves(List<NodeId> leaders) {
         return disks.isEmpty()
-                && bestLeaders(node -> roster.isSlow(node) || roster.isStopping(node))
-                        .equals(Optional.of(leaders));
+                && readyCandidates(this::shouldNotLead).map(balancer::leaders).equals(Optional.of(leaders));
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
     Optional<List<NodeId>> forANewGeneration() {
-        return bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node) || roster.isStopping(node));
+        return readyCandidates(this::shouldNotBeginToLead).map(balancer::leaders);
     }
 
     /** One that leads a shard which a node that is well could take. */
@@ -32,30 +75,46 @@ record LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks) {
         }
         SortedSet<NodeId> usable = roster.usable();
         return term.shape().shards().stream()
-                .filter(shard -> candidates(shard, usable).stream()
-                        .anyMatch(node -> !roster.isSlow(node) && !roster.isSuspect(node) && !roster.isStopping(node)))
+                .filter(shard -> candidates(shard, usable).stream().anyMatch(node -> !shouldNotBeginToLead(node)))
                 .map(shard -> leaders.get(shard.number()))
                 .filter(slow)
                 .findFirst();
     }
 
-    private Optional<List<NodeId>> bestLeaders(Predicate<NodeId> lastResort) {
+    private boolean shouldNotLead(NodeId node) {
+        return roster.isSlow(node) || roster.isStopping(node);
+    }
+
+    private boolean shouldNotBeginToLead(NodeId node) {
+        return shouldNotLead(node) || roster.isSuspect(node);
+    }
+
+    private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
+        return preferred(shard -> candidates(shard, usable), lastResort);
+    }
+
+    /** For each shard. Empty if one has none. */
+    private Optional<List<List<NodeId>>> preferred(
+            Function<ShardId, List<NodeId>> among, Predicate<NodeId> lastResort) {
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            List<NodeId> all = candidates(shard, usable);
+            List<NodeId> all = among.apply(shard);
             List<NodeId> preferred = all.stream().filter(lastResort.negate()).toList();
             candidates.add(preferred.isEmpty() ? all : preferred);
         }
-        return candidates.stream().anyMatch(List::isEmpty)
-                ? Optional.empty()
-                : Optional.of(PlacementPolicy.leaders(candidates));
+        return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
+    }
+
+    private List<NodeId> placed(ShardId shard, SortedSet<NodeId> usable) {
+        return term.state().placement().of(shard).stream()
+                .filter(usable::contains)
+                .toList();
     }
 
     private List<NodeId> candidates(ShardId shard, SortedSet<NodeId> usable) {
         List<NodeId> placed = term.state().placement().of(shard);
-        List<NodeId> holders =
-                roster.holders(shard, placed.stream().filter(usable::contains).toList());
+        List<NodeId> holders = roster.holders(shard, placed(shard, usable));
         return disks.bestOf(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
     }
 

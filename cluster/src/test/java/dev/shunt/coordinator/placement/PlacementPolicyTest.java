@@ -105,11 +105,11 @@ class PlacementPolicyTest {
         return placement.replicas().stream().map(TreeSet::new).distinct().count();
     }
 
-    private static Placement place(ClusterShape shape, Placement current, SortedSet<NodeId> eligible) {
+    static Placement place(ClusterShape shape, Placement current, SortedSet<NodeId> eligible) {
         return PlacementPolicy.place(shape, current, eligible, (_, _) -> ShardFiles.NONE);
     }
 
-    private static ClusterShape shape(int nodes, int hosts, int shards) {
+    static ClusterShape shape(int nodes, int hosts, int shards) {
         return new ClusterShape(
                 IntStream.range(0, nodes)
                         .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "127.0.0.1", node))

@@ -1,0 +1,48 @@
+package dev.shunt.health;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.shunt.topology.NodeId;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How much a node's machine could compute for it, over the last half minute or so. No figure of rows goes into it, so a node with a hot
+ * key does not seem slow, and one that is relieved does not seem to have recovered.
+ *
+ * @param sumsPerSecond by one core that nothing interrupts
+ * @param stolen the share of the time in which a core had work that went to other virtual machines
+ * @param busy the share of the cores' time that all programs took
+ * @param own the share that this node took
+ */
+public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double stolen, double busy, double own) {
+    /** Another program takes all that a node leaves, but would have to share a core that both wanted. */
+    private static final double FAIR_SHARE = 0.5;
+
+    /** The share of its time in which the node's part of the machine is running it, or waiting to. */
+    public double utilization() {
+        return own * cores.count() / cores.quota() / (1 - stolen);
+    }
+
+    /** In sums a second. Nodes on the same cores get equal parts of one figure, whatever each has measured. */
+    public static SortedMap<NodeId, Double> speeds(Map<NodeId, Capacity> nodes) {
+        Map<String, List<Capacity>> machines = nodes.values().stream().collect(groupingBy(node -> node.cores.id()));
+        var speeds = new TreeMap<NodeId, Double>();
+        nodes.forEach((node, capacity) -> speeds.put(node, capacity.speedAmong(machines.get(capacity.cores.id()))));
+        return speeds;
+    }
+
+    private double speedAmong(List<Capacity> sharers) {
+        double otherPrograms = mean(sharers, Capacity::busy) - sharers.size() * mean(sharers, Capacity::own);
+        double freeCores = cores.count() * Math.clamp(1 - otherPrograms, FAIR_SHARE, 1);
+        return Math.min(cores.quota(), freeCores / sharers.size())
+                * mean(sharers, node -> node.sumsPerSecond * (1 - node.stolen));
+    }
+
+    private static double mean(List<Capacity> nodes, ToDoubleFunction<Capacity> figure) {
+        return nodes.stream().mapToDouble(figure).average().orElseThrow();
+    }
+}
