@@ -44,6 +44,7 @@ class BackupIT {
     private static final String GRAPH = TABLES.formatted(", added INT DEFAULT 7") + """
             CREATE MATERIALIZED VIEW bank AS SELECT sum(balance) AS money FROM accounts;
             CREATE MATERIALIZED VIEW shares AS SELECT id, 100 / id AS share FROM unused;
+            GRANT SELECT ON bank TO tellers;
             """;
     private static final String ODD_ONES = "SELECT * FROM \"Odd ones\" ORDER BY id";
     private static final String BULK = "SELECT count(*), sum(id), min(note), max(note) FROM bulk";
@@ -77,6 +78,7 @@ class BackupIT {
                 original,
                 "INSERT INTO bulk SELECT a.id * 1000 + b.id, 'note ' || b.id FROM accounts a, accounts b WHERE b.id < 300");
         execute(original, "CREATE USER analyst PASSWORD 'open sesame' ROLE migrate");
+        execute(original, "CREATE ROLE tellers; CREATE USER ann PASSWORD 'open sesame' IN ROLE tellers");
     }
 
     @AfterAll
@@ -111,7 +113,7 @@ class BackupIT {
                     .isBetween(before, after + 1);
             assertThat(query(restored, MISMATCHES)).isEmpty();
             assertThat(query(restored, "SELECT money FROM bank")).containsExactly(List.of("0"));
-            for (String sql : List.of(ODD_ONES, BULK, "SHOW USERS")) {
+            for (String sql : List.of(ODD_ONES, BULK, "SHOW USERS", "SHOW ROLES", "TABLE shunt.grants")) {
                 assertThat(query(restored, sql)).isEqualTo(query(original, sql));
             }
             assertThat(restored.shunt("export").out()).isEqualTo(exported);

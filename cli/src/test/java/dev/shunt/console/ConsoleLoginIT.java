@@ -46,7 +46,7 @@ class ConsoleLoginIT {
     static void start() throws IOException, SQLException, GeneralSecurityException {
         cluster = new SecuredCluster(folder, 1);
         cluster.found();
-        asFounder("CREATE USER reader PASSWORD '" + SECRET + "'");
+        asFounder("CREATE USER reader PASSWORD '" + SECRET + "' ROLE read");
         asFounder("CREATE USER analyst PASSWORD '" + SECRET + "' ROLE migrate");
         web = new WebClient(
                 HttpClient.newBuilder().sslContext(trustingTheAuthority()).build(),
@@ -101,7 +101,7 @@ class ConsoleLoginIT {
 
     @Test
     void aTokenEndsWithItsLogoutOrItsUser() throws SQLException {
-        asFounder("CREATE USER visitor PASSWORD '" + SECRET + "'");
+        asFounder("CREATE USER visitor PASSWORD '" + SECRET + "' ROLE read");
         String[] first = logIn("visitor");
         String[] second = logIn("visitor");
         web.call("logout", "{}", first);

@@ -217,11 +217,18 @@ public final class RestoreRun {
     /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
     private void restoreUsers() throws Refused {
         Set<String> present = cluster.users().stream().map(UserApi.User::name).collect(Collectors.toSet());
-        for (Users.Account user : contents.users()) {
+        List<Users.Account> groupsFirst = contents.users().stream()
+                .sorted(Comparator.comparing(user -> !user.group()))
+                .toList();
+        for (Users.Account user : groupsFirst) {
             if (!present.contains(user.name())) {
                 checkNotTakenOver();
-                var change =
-                        new UserChange(UserChange.Kind.CREATE, user.name(), Optional.of(user.role()), user.verifier());
+                var change = new UserChange(
+                        user.group() ? UserChange.Kind.CREATE_GROUP : UserChange.Kind.CREATE,
+                        user.name(),
+                        Optional.of(user.role()),
+                        user.verifier(),
+                        user.groups());
                 cluster.changeUser(new UserApi.ChangeUser(author, change));
             }
         }

@@ -69,13 +69,13 @@ public final class DbtProject {
         var files = new ArrayList<>(tables.files());
         var indexes = new ModelIndexes(warnings);
         for (ManifestNode seed : ofType("seed")) {
-            files.add(Seeds.view(seed, fileOf(seed)));
+            files.add(ModelGrants.addTo(Seeds.view(seed, fileOf(seed)), seed, warnings));
             indexes.collect(seed, files.getLast());
         }
         var models = new Models(
                 nodes.values().stream().filter(ManifestNode::isRelation).toList());
         ofType("model").stream().filter(ManifestNode::isRelation).forEach(model -> {
-            files.add(models.view(model));
+            files.add(ModelGrants.addTo(models.view(model), model, warnings));
             indexes.collect(model, files.getLast());
         });
         return indexes.addedTo(files);

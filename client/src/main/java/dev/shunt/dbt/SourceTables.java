@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and the live time zone stay too. */
+/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and grants, the grants on schemas and the live time zone stay too. */
 final class SourceTables {
     private final Map<String, String> statements = new TreeMap<>();
+    private final Map<String, String> grants = new TreeMap<>();
 
     SourceTables(List<SourceFile> live, List<ManifestNode> sources) {
         List<WrittenDefinition> written = WrittenDefinition.allIn(live);
@@ -20,9 +22,9 @@ final class SourceTables {
                 .filter(definition -> !definition.isView() || definition.name().equals(Definition.TimeZone.NAME))
                 .forEach(table -> statements.put(table.name(), table.sql()));
         written.stream()
-                .filter(definition ->
-                        definition.isIndex() && has(definition.inputs().getFirst()))
-                .forEach(index -> statements.put(index.name(), index.sql()));
+                .filter(definition -> (definition.isIndex() || definition.isGrant())
+                        && definition.inputs().stream().allMatch(this::has))
+                .forEach(kept -> (kept.isGrant() ? grants : statements).put(kept.name(), kept.sql()));
         sources.stream().filter(this::definesTable).forEach(source -> statements.put(source.name(), define(source)));
     }
 
@@ -31,8 +33,11 @@ final class SourceTables {
     }
 
     List<SourceFile> files() {
-        return statements.entrySet().stream()
-                .map(table -> new SourceFile("sources/" + table.getKey() + ".sql", table.getValue() + ";\n"))
+        Stream<SourceFile> tables = statements.entrySet().stream()
+                .map(table -> new SourceFile("sources/" + table.getKey() + ".sql", table.getValue() + ";\n"));
+        String granted = grants.values().stream().map(sql -> sql + ";\n").collect(Collectors.joining());
+        return Stream.concat(
+                        tables, granted.isEmpty() ? Stream.empty() : Stream.of(new SourceFile("grants.sql", granted)))
                 .toList();
     }
 

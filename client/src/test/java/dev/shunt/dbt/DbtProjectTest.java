@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Grant;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
@@ -232,6 +233,25 @@ class DbtProjectTest {
                         warning -> assertThat(warning).contains("not built", "operator class"),
                         warning -> assertThat(warning).contains("not built", "type json"),
                         warning -> assertThat(warning).contains("not built", "\"missing\" does not exist"));
+    }
+
+    @Test
+    void aModelHasTheGrantsOfItsConfigAndThoseOfTablesAndSchemasStay() throws IOException {
+        model("customers").withObject("/config").set("grants", new ObjectMapper().readTree("""
+                {"select": ["Analysts", "\\"Bo\\"", "x; DROP"], "+select": "app", "truncate": ["app"]}"""));
+
+        assertThat(graph("""
+                CREATE TABLE t (id INT PRIMARY KEY); GRANT INSERT ON t TO app; GRANT SELECT ON SCHEMA marts TO bi;
+                CREATE VIEW customers AS TABLE t; GRANT SELECT ON customers TO former""").grants())
+                .extracting(Grant::name)
+                .containsExactlyInAnyOrder(
+                        "grant insert on t to app",
+                        "grant select on schema marts to bi",
+                        "grant select on customers to analysts",
+                        "grant select on customers to Bo",
+                        "grant select on customers to x; drop",
+                        "grant select on customers to app");
+        assertThat(warnings).singleElement().asString().contains("TRUNCATE", "model customers");
     }
 
     @Test

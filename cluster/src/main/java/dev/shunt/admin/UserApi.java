@@ -15,11 +15,12 @@ public interface UserApi {
             new Procedure<>("change_user", Role.ADMIN, ChangeUser.class, Changed.class);
 
     Procedure<OwnPassword, Changed> CHANGE_OWN_PASSWORD =
-            new Procedure<>("change_own_password", Role.READ, OwnPassword.class, Changed.class);
+            new Procedure<>("change_own_password", Role.NONE, OwnPassword.class, Changed.class);
 
     record UserList(List<User> users) {}
 
-    record User(String name, Role role) {}
+    /** Or a group. */
+    record User(String name, Role role, List<String> groups, boolean group) {}
 
     record ChangeUser(String author, UserChange change) {
         public ChangeUser {

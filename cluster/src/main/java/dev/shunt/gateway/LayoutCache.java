@@ -37,7 +37,7 @@ final class LayoutCache {
         Version tablesOnly() {
             var relations = new LinkedHashMap<>(catalog.relations());
             relations.keySet().retainAll(catalog.tables().keySet());
-            return new Version(name, new Catalog(catalog.tables(), relations), stores);
+            return new Version(name, catalog.withRelations(relations), stores);
         }
     }
 

@@ -61,7 +61,8 @@ public record Abridgement(
                 direction.list(next.sources(), live.sources(), sources),
                 new Catalog(
                         direction.map(next.catalog().tables(), live.catalog().tables(), tables),
-                        direction.map(next.catalog().relations(), live.catalog().relations(), relations)),
+                        direction.map(next.catalog().relations(), live.catalog().relations(), relations),
+                        next.catalog().grants()),
                 new Dataflow(direction.list(next.dataflow().stores(), liveStores, stores)),
                 direction.list(next.labels(), live.labels(), labels),
                 direction.map(next.views(), live.views(), views),

@@ -94,7 +94,8 @@ public final class FilledColumns {
         return new GraphVersion(
                 version.number(),
                 version.sources(),
-                new Catalog(tables, version.catalog().relations()),
+                new Catalog(
+                        tables, version.catalog().relations(), version.catalog().grants()),
                 new Dataflow(version.dataflow().stores().stream()
                         .map(each -> each.id().equals(store.id()) ? store : each)
                         .toList()),

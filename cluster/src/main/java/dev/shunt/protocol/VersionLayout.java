@@ -2,6 +2,7 @@ package dev.shunt.protocol;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Grants;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public record VersionLayout(Stamp stamp, Catalog catalog, Dataflow dataflow) {
             Map<String, Catalog.Writable> tables,
             List<String> relations,
             Map<String, Catalog.Readable> editedRelations,
+            Grants grants,
             Dataflow.Edits stores) {}
 
     public Edits editsSince(VersionLayout earlier) {
@@ -30,6 +32,7 @@ public record VersionLayout(Stamp stamp, Catalog catalog, Dataflow dataflow) {
                 catalog.tables(),
                 List.copyOf(catalog.relations().keySet()),
                 relations,
+                catalog.grants(),
                 dataflow.editsSince(earlier.dataflow));
     }
 
@@ -40,6 +43,7 @@ public record VersionLayout(Stamp stamp, Catalog catalog, Dataflow dataflow) {
                 name,
                 edits.editedRelations.getOrDefault(name, catalog.relations().get(name))));
 
-        return new VersionLayout(edits.stamp, new Catalog(edits.tables, relations), dataflow.with(edits.stores));
+        return new VersionLayout(
+                edits.stamp, new Catalog(edits.tables, relations, edits.grants), dataflow.with(edits.stores));
     }
 }

@@ -13,7 +13,21 @@ public sealed interface Login {
     String name();
 
     /** Empty once the user has been dropped, or has another password. */
-    Optional<Role> role();
+    Optional<Users.Account> account();
+
+    default Optional<Role> role() {
+        return account().map(Users.Account::role);
+    }
+
+    /** Throws if there is none. */
+    default Users.Account requireAccount() {
+        return account().orElseThrow(this::ended);
+    }
+
+    private SqlException ended() {
+        return new SqlException(
+                SqlState.INVALID_AUTHORIZATION, "user \"" + name() + "\" has been dropped, or has a new password");
+    }
 
     /** Throws unless this user may do {@code action}, which is named in the error. */
     default void require(Role needed, String action) {
@@ -21,8 +35,7 @@ public sealed interface Login {
     }
 
     private void check(Optional<Role> role, Role needed, String action) {
-        Role held = role.orElseThrow(() -> new SqlException(
-                SqlState.INVALID_AUTHORIZATION, "user \"" + name() + "\" has been dropped, or has a new password"));
+        Role held = role.orElseThrow(this::ended);
         if (!held.includes(needed)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
@@ -56,8 +69,8 @@ public sealed interface Login {
         }
 
         @Override
-        public Optional<Role> role() {
-            return Optional.of(Role.ADMIN);
+        public Optional<Users.Account> account() {
+            return Optional.of(Users.AT_FIRST.accounts().getFirst());
         }
     }
 
@@ -84,19 +97,18 @@ public sealed interface Login {
         }
 
         @Override
-        public Optional<Role> role() {
-            return roleIn(source.noOlderThan(REVOCATION_DELAY));
+        public Optional<Users.Account> account() {
+            return accountIn(source.noOlderThan(REVOCATION_DELAY));
         }
 
         @Override
         public Optional<Role> roleAmongNodes() {
-            return roleIn(source.newestAmongNodes());
+            return accountIn(source.newestAmongNodes()).map(Users.Account::role);
         }
 
-        private Optional<Role> roleIn(Users users) {
+        private Optional<Users.Account> accountIn(Users users) {
             return users.find(name())
-                    .filter(account -> account.since() == proved.since() && verifiers.contains(account.verifier()))
-                    .map(Users.Account::role);
+                    .filter(account -> account.since() == proved.since() && verifiers.contains(account.verifier()));
         }
 
         @Override

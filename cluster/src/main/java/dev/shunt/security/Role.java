@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
-/** What a user may do. Each role includes those before it. */
+/** What a user may do, whatever the graph grants. Each role includes those before it. */
 public enum Role {
+    /** Only what the graph grants. */
+    NONE,
     READ,
     WRITE,
     MIGRATE,

@@ -1,21 +1,33 @@
 package dev.shunt.security;
 
 import dev.shunt.security.scram.ScramVerifier;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** CREATE, ALTER or DROP USER. The password has become a verifier before it leaves the node that heard it. */
-public record UserChange(Kind kind, String name, Optional<Role> role, Optional<ScramVerifier> verifier) {
+/** A change of one user or group. The password has become a verifier before it leaves the node that heard it. */
+public record UserChange(
+        Kind kind, String name, Optional<Role> role, Optional<ScramVerifier> verifier, List<String> groups) {
     public UserChange {
         Objects.requireNonNull(kind, "kind is missing");
         Objects.requireNonNull(name, "name is missing");
+        groups = groups == null ? List.of() : List.copyOf(groups);
+    }
+
+    public UserChange(Kind kind, String name, Optional<Role> role, Optional<ScramVerifier> verifier) {
+        this(kind, name, role, verifier, List.of());
     }
 
     public enum Kind {
         CREATE,
         ALTER,
         DROP,
-        DROP_IF_EXISTS
+        DROP_IF_EXISTS,
+        CREATE_GROUP,
+        /** Adds the user to the groups, and gives it at least the role. */
+        GRANT,
+        /** Takes the groups away, and the role if that is the user's. */
+        REVOKE
     }
 
     public static UserChange ofPassword(String name, ScramVerifier verifier) {

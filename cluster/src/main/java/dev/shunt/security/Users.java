@@ -1,15 +1,19 @@
 package dev.shunt.security;
 
+import dev.shunt.algebra.Grant;
 import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Every user, in order of name. The founder is always there and always an admin, so that somebody is. */
+/** Every user and group, in order of name. The founder is always there and always an admin, so that somebody is. */
 public record Users(long version, List<Account> accounts) {
     public static final String FOUNDER = "shunt";
     public static final Users AT_FIRST = new Users(0, List.of(new Account(FOUNDER, 0, Role.ADMIN, Optional.empty())));
@@ -18,14 +22,51 @@ public record Users(long version, List<Account> accounts) {
     private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,62}");
 
     /**
-     * One user.
+     * One user, or one group, which SQL calls a role.
      *
      * @param since the version that created it, which tells it from a dropped user of the same name
      * @param verifier absent while the founder still has the first password, which is in each node's credentials
+     * @param groups those that it is a member of
      */
-    public record Account(String name, long since, Role role, Optional<ScramVerifier> verifier) {}
+    public record Account(
+            String name, long since, Role role, Optional<ScramVerifier> verifier, List<String> groups, boolean group) {
+        /** The backups of earlier releases list no groups. */
+        public Account {
+            groups = groups == null ? List.of() : groups;
+        }
 
+        /** A user who is in no group. */
+        public Account(String name, long since, Role role, Optional<ScramVerifier> verifier) {
+            this(name, since, role, verifier, List.of(), false);
+        }
+
+        /** The names by which a grant reaches this user. */
+        public Set<String> grantees() {
+            var names = new HashSet<>(groups);
+            names.add(name);
+            names.add(Grant.PUBLIC);
+            if (role.includes(Role.READ)) {
+                names.add(Role.READ.sqlName());
+            }
+            return names;
+        }
+
+        private Account with(Role other, List<String> others) {
+            return new Account(name, since, other, verifier, others, group);
+        }
+
+        private Account without(List<String> left) {
+            return with(
+                    role, groups.stream().filter(each -> !left.contains(each)).toList());
+        }
+    }
+
+    /** Never a group, so that nobody can log in as one. */
     public Optional<Account> find(String name) {
+        return named(name).filter(account -> !account.group);
+    }
+
+    private Optional<Account> named(String name) {
         return accounts.stream().filter(account -> account.name.equals(name)).findAny();
     }
 
@@ -42,10 +83,13 @@ public record Users(long version, List<Account> accounts) {
 
     /** The next version. Throws if the change cannot be made. */
     public Users after(UserChange change) {
-        Optional<Account> before = find(change.name());
+        Optional<Account> before = named(change.name());
         Optional<Account> after = switch (change.kind()) {
             case CREATE -> Optional.of(created(change, before));
-            case ALTER -> Optional.of(altered(change, before.orElseThrow(() -> missing(change))));
+            case CREATE_GROUP -> Optional.of(createdGroup(change.name(), before));
+            case ALTER -> Optional.of(altered(change, user(change)));
+            case GRANT -> Optional.of(granted(change, user(change)));
+            case REVOKE -> Optional.of(revoked(change, user(change)));
             case DROP -> {
                 if (before.isEmpty()) {
                     throw missing(change);
@@ -60,34 +104,118 @@ public record Users(long version, List<Account> accounts) {
         var next = new ArrayList<>(accounts);
         before.ifPresent(next::remove);
         after.ifPresent(next::add);
+        if (after.isEmpty()) {
+            next.replaceAll(account -> account.without(List.of(change.name())));
+        }
         if (next.size() > MAX_USERS) {
-            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have " + MAX_USERS + " users");
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have " + MAX_USERS + " users and roles");
         }
         next.sort(Comparator.comparing(Account::name));
         return new Users(version + 1, List.copyOf(next));
     }
 
     private Account created(UserChange change, Optional<Account> existing) {
-        if (!NAME.matcher(change.name()).matches()) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE, "a user's name is up to 63 letters, digits and any of _ . @ -");
-        } else if (change.verifier().isEmpty()) {
+        requireValid(change.name());
+        if (change.verifier().isEmpty()) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "a new user needs a PASSWORD");
         } else if (existing.isEmpty()) {
-            return new Account(change.name(), version + 1, change.role().orElse(Role.READ), change.verifier());
+            return new Account(
+                    change.name(),
+                    version + 1,
+                    change.role().orElse(Role.NONE),
+                    change.verifier(),
+                    joined(List.of(), change),
+                    false);
         }
+
         // The salt is random, so only a repeat of the very same request, after a failover, has an equal verifier.
         return existing.filter(account -> account.verifier.equals(change.verifier()))
-                .orElseThrow(() ->
-                        new SqlException(SqlState.DUPLICATE_OBJECT, "user \"" + change.name() + "\" already exists"));
+                .orElseThrow(() -> duplicate(existing.get()));
     }
 
-    private static Account altered(UserChange change, Account account) {
+    /** A request may be repeated after a failover, so a group that is there already is no error. */
+    private Account createdGroup(String name, Optional<Account> existing) {
+        requireValid(name);
+        if (Role.named(name).isPresent() || name.equals(Grant.PUBLIC)) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" is built in");
+        } else if (existing.isPresent() && !existing.get().group) {
+            throw duplicate(existing.get());
+        }
+        return existing.orElseGet(() -> new Account(name, version + 1, Role.NONE, Optional.empty(), List.of(), true));
+    }
+
+    /** Roles that are given replace all that the user had. */
+    private Account altered(UserChange change, Account account) {
+        boolean setsRoles = change.role().isPresent() || !change.groups().isEmpty();
         return new Account(
                 account.name,
                 account.since,
-                change.role().orElse(account.role),
-                change.verifier().or(account::verifier));
+                setsRoles ? change.role().orElse(Role.NONE) : account.role,
+                change.verifier().or(account::verifier),
+                setsRoles ? joined(List.of(), change) : account.groups,
+                false);
+    }
+
+    private Account granted(UserChange change, Account account) {
+        return account.with(
+                change.role().filter(role -> role.includes(account.role)).orElse(account.role),
+                joined(account.groups, change));
+    }
+
+    private Account revoked(UserChange change, Account account) {
+        change.groups().forEach(this::requireGroup);
+        Optional<Role> held = change.role().filter(account.role::includes);
+        if (held.isPresent() && held.get() != account.role) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "user \"%s\" has the role %s, which includes %s; revoke that"
+                            .formatted(
+                                    account.name,
+                                    account.role.sqlName(),
+                                    held.get().sqlName()));
+        }
+        return account.with(held.isPresent() ? Role.NONE : account.role, account.groups)
+                .without(change.groups());
+    }
+
+    private List<String> joined(List<String> groups, UserChange change) {
+        change.groups().forEach(this::requireGroup);
+        return Stream.concat(groups.stream(), change.groups().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private void requireGroup(String name) {
+        if (named(name).filter(Account::group).isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "role \"%s\" does not exist; there are read, write, migrate, admin and those of CREATE ROLE"
+                            .formatted(name));
+        }
+    }
+
+    private Account user(UserChange change) {
+        if (named(change.name()).filter(Account::group).isPresent()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"%s\" is a role, and only a user can have a password or roles".formatted(change.name()));
+        }
+        return find(change.name()).orElseThrow(() -> missing(change));
+    }
+
+    private static void requireValid(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a user's name is up to 63 letters, digits and any of _ . @ -, and so is a role's");
+        }
+    }
+
+    private static SqlException duplicate(Account account) {
+        return new SqlException(
+                SqlState.DUPLICATE_OBJECT,
+                "%s \"%s\" already exists".formatted(account.group ? "role" : "user", account.name));
     }
 
     private static SqlException missing(UserChange change) {

@@ -38,7 +38,7 @@ class UsersTest {
     void theFirstPasswordIsOnlyTheFoundersAndOnlyUntilItIsChanged() {
         var before = new Logins(_ -> WITH_ANA, Optional.of(FIRST));
         assertThat(logIn(before, "shunt", "first").flatMap(Login::role)).contains(Role.ADMIN);
-        assertThat(logIn(before, "ana", "secret").flatMap(Login::role)).contains(Role.READ);
+        assertThat(logIn(before, "ana", "secret").flatMap(Login::role)).contains(Role.NONE);
         assertThat(logIn(before, "ana", "first")).isEmpty();
         assertThat(logIn(before, "nobody", "first")).isEmpty();
 

@@ -2,6 +2,7 @@ package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.RevealingException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -75,7 +76,9 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
         String outlook = isCatchingUp()
                 ? "It is catching up, and can be read again once it has"
                 : "Mend the rows and run shunt apply, or redefine or drop the view";
-        return new SqlException(
-                cause.state, "view \"%s\" was set aside because %s. %s.".formatted(view, reason, outlook));
+        return new RevealingException(
+                cause.state,
+                "view \"%s\" was set aside because %s. %s.".formatted(view, reason, outlook),
+                "view \"%s\" was set aside. %s".formatted(view, outlook));
     }
 }

@@ -14,10 +14,19 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The names of one version of the graph, and how to read and write each over that version's dataflow. */
-public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations) implements Schema {
+/** The names of one version of the graph, how to read and write each over that version's dataflow, and who may. */
+public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations, Grants grants) implements Schema {
     public static final Catalog EMPTY = new Catalog(Map.of(), Map.of());
     public static final String HELD_SCHEMA = "held";
+
+    /** One that grants nothing. */
+    public Catalog(Map<String, Writable> tables, Map<String, Readable> relations) {
+        this(tables, relations, Grants.NONE);
+    }
+
+    public Catalog withRelations(Map<String, Readable> others) {
+        return new Catalog(tables, others, grants);
+    }
 
     /** {@code slots} gives each column's slot in the store. A write leaves NULL in all other slots. */
     public record Writable(

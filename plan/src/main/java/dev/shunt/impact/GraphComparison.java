@@ -13,7 +13,6 @@ import dev.shunt.impact.Outline.Entry;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.explain.Classifier;
-import dev.shunt.sql.syntax.Definition;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,7 +52,7 @@ public final class GraphComparison {
 
     /** What the plan does not list, the planner has proved to be as it was. */
     private Impact impact(Map<String, TableChange> listed) {
-        Stream.of(after.names(), before.names(), List.of(Definition.TimeZone.NAME))
+        Stream.of(after.names(), before.names(), new TreeSet<>(listed.keySet()))
                 .flatMap(Collection::stream)
                 .distinct()
                 .filter(listed::containsKey)

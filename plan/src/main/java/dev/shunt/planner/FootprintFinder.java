@@ -87,7 +87,12 @@ final class FootprintFinder {
                 changed,
                 altered,
                 withAncestors(edited),
-                changed.stream().flatMap(this::inputsOf).collect(Collectors.toCollection(TreeSet::new)),
+                Stream.concat(
+                                changed.stream().flatMap(this::inputsOf),
+                                GrantPlanning.newlyNamed(
+                                        live.catalog().grants(),
+                                        plans.getFirst().next().catalog().grants()))
+                        .collect(Collectors.toCollection(TreeSet::new)),
                 readersOf(altered),
                 changedStores,
                 added,

@@ -37,7 +37,7 @@ public final class MadeUpEdits {
         return new Planning(
                         live,
                         live.sources(),
-                        new Graph(graph.tables(), views, graph.renamings()),
+                        new Graph(graph.tables(), views, graph.renamings(), graph.grants()),
                         normalizer,
                         _ -> List.of(),
                         new PlanOptions(false, false, false, Optional.empty()),

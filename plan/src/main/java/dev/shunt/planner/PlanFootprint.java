@@ -14,7 +14,7 @@ import java.util.Set;
  * @param changed those, and all that get other rows or columns, or are read from other state
  * @param altered those of them in which a reader could see a difference: in their rows, columns or errors
  * @param read the edited ones, all above them in either version, and the graph's time zone
- * @param inputs what the changed views read directly. A change further up matters to them only if it alters one of these
+ * @param inputs what the changed views read directly, and what new grants name. A change further up matters to them only if it alters one of these
  * @param rebound the views that directly read an altered one. Each of two plans may prove that such a
  *     view stays the same, and together they may still change it. Say, each drops one of two filters that say the same
  * @param changedStores live stores that it alters, stops or frees

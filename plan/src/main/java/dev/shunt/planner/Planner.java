@@ -7,6 +7,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Grants;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.clock.ClockedGraph;
@@ -128,7 +129,7 @@ public final class Planner {
                                 Set.of(),
                                 firstFreeNumber)
                         .plan(sources, stateOf(bare)));
-        return withOutputs(bare, plan, Set.of());
+        return withOutputs(bare, GrantPlanning.addTo(plan, Grants.NONE, bound), Set.of());
     }
 
     /** Plans no outputs. It is also for a version that is only a part of what {@code written} defines, and so has no sources of its own. */
@@ -143,20 +144,23 @@ public final class Planner {
         if (!sameText || options.fullRefresh()) {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
-            Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
-                    bound,
-                    graph,
-                    planned -> new Planning(
-                                    live,
-                                    written,
-                                    planned,
-                                    normalizer,
-                                    sharing -> sameText ? List.of() : formsOf(live, sharing),
-                                    options,
-                                    precautions,
-                                    stopping,
-                                    firstFreeNumber)
-                            .plan(desired, stateOf(live)));
+            Function<Set<String>, Plan> planning = stopping -> GrantPlanning.addTo(
+                    withoutStoredClock(
+                            bound,
+                            graph,
+                            planned -> new Planning(
+                                            live,
+                                            written,
+                                            planned,
+                                            normalizer,
+                                            sharing -> sameText ? List.of() : formsOf(live, sharing),
+                                            options,
+                                            precautions,
+                                            stopping,
+                                            firstFreeNumber)
+                                    .plan(desired, stateOf(live))),
+                    live.catalog().grants(),
+                    bound);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(

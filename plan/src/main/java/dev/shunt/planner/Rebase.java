@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Grants;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.reuse.Label;
@@ -62,7 +63,10 @@ public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> ed
                 sources(live),
                 new Catalog(
                         overlay(live.catalog().tables(), own.catalog().tables()),
-                        overlay(live.catalog().relations(), own.catalog().relations())),
+                        overlay(live.catalog().relations(), own.catalog().relations()),
+                        new Grants(overlay(
+                                live.catalog().grants().byName(),
+                                own.catalog().grants().byName()))),
                 nextOver(live.dataflow()),
                 labels(live),
                 overlay(live.views(), own.views()),

@@ -1,6 +1,5 @@
 package dev.shunt.planner;
 
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
@@ -52,7 +51,7 @@ final class Restoration {
         return new GraphVersion(
                 live.number() + 1,
                 live.sources(),
-                new Catalog(live.catalog().tables(), relations),
+                live.catalog().withRelations(relations),
                 new Dataflow(stores(_ -> OptionalInt.empty())),
                 live.labels().stream()
                         .map(label -> new Label(

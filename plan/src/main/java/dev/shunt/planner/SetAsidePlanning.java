@@ -4,7 +4,6 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -130,7 +129,7 @@ public final class SetAsidePlanning {
         return new GraphVersion(
                 live.number(),
                 List.of(),
-                new Catalog(live.catalog().tables(), relations),
+                live.catalog().withRelations(relations),
                 new Dataflow(live.dataflow().stores().stream()
                         .filter(store -> !stores.contains(store.id()))
                         .toList()),

@@ -46,7 +46,10 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                 .map(move::store);
         Stream<Store> kept = live.dataflow().stores().stream().map(move::widened);
         return new SideBySide(
-                new Catalog(live.catalog().tables(), relations),
+                new Catalog(
+                        live.catalog().tables(),
+                        relations,
+                        live.catalog().grants().withHeld(next.catalog())),
                 new Dataflow(Stream.concat(kept, added).toList()));
     }
 

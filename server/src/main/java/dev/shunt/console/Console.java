@@ -11,7 +11,9 @@ import dev.shunt.console.http.Status;
 import dev.shunt.console.monitoring.Metrics;
 import dev.shunt.console.monitoring.Readiness;
 import dev.shunt.database.Database;
+import dev.shunt.security.Login;
 import dev.shunt.security.Logins;
+import dev.shunt.security.Role;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.session.GuardedDatabase;
 import dev.shunt.topology.NodeId;
@@ -100,7 +102,9 @@ public final class Console {
             case "/ready" -> readiness.check();
             case "/metrics" -> {
                 origins.requireOwnPage(request);
-                yield Metrics.scrape(new GuardedDatabase(database, sessions.userOf(request)));
+                Login login = sessions.userOf(request);
+                login.require(Role.READ, "reading the metrics");
+                yield Metrics.scrape(new GuardedDatabase(database, login));
             }
             default -> Pages.at(request.path());
         };

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.admin.FileBackup;
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Privilege;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.Snapshot;
@@ -9,6 +10,7 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
+import dev.shunt.session.access.Access;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.copy.RunLoader;
@@ -60,6 +62,7 @@ final class DataStatements {
     private static final int BOUND_BYTES_PER_CHARACTER = 8;
 
     private final GuardedDatabase database;
+    private final Access access;
     private final RowQueues rowQueues;
     private final QueryRunner runner;
     private final Transaction transaction;
@@ -69,6 +72,7 @@ final class DataStatements {
 
     DataStatements(
             GuardedDatabase database,
+            Access access,
             RowQueues rowQueues,
             QueryRunner runner,
             Transaction transaction,
@@ -77,6 +81,7 @@ final class DataStatements {
             SessionState session) {
         this.session = session;
         this.database = database;
+        this.access = access;
         this.rowQueues = rowQueues;
         this.runner = runner;
         this.transaction = transaction;
@@ -85,7 +90,7 @@ final class DataStatements {
     }
 
     BoundStatement bindRecent(Prepared statement) {
-        return statement.bind(catalogFor(statement), settings);
+        return statement.bind(catalogFor(statement), settings, access);
     }
 
     void checkSyntax(Prepared statement) {
@@ -131,7 +136,10 @@ final class DataStatements {
                 .rows()) {
             long count = Stream.generate(rows::next).takeWhile(Objects::nonNull).count();
             if (analyze) {
-                lines.add("Rows scanned: " + scanned.get().getAsLong());
+                // It counts rows that a view leaves out, and so tells which keys they have.
+                if (access.seesInputs()) {
+                    lines.add("Rows scanned: " + scanned.get().getAsLong());
+                }
                 lines.add("Rows: " + count);
                 lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - start) / 1e6));
             }
@@ -144,16 +152,19 @@ final class DataStatements {
         Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, parameters);
         boolean kept = false;
         try {
-            if (!(statement.bind(snapshot.catalog(), settings, parameters) instanceof BoundStatement.Query query)) {
+            if (!(statement.bind(snapshot.catalog(), settings, access, parameters)
+                    instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
             Snapshot read = statement.systemQuery().isPresent()
-                    ? new SystemSnapshot(tables, database, session, runner)
+                    ? new SystemSnapshot(
+                            tables, database, database.database(), access.viewerOf(snapshot.catalog()), session, runner)
                     : tables;
             RowCursor rows = transaction.keepOpen(start.apply(query.rows(), read), snapshot);
             kept = true;
-            return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
+            return new Result.Rows(
+                    query.fields(), access.guard(rows, query, snapshot.catalog()), count -> "SELECT " + count);
         } finally {
             if (!kept) {
                 snapshot.close();
@@ -173,7 +184,7 @@ final class DataStatements {
     private Affected write(Prepared statement, List<Object> parameters) {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
-        BoundStatement bound = statement.bind(catalog, settings, parameters);
+        BoundStatement bound = statement.bind(catalog, settings, access, parameters);
         return new BlindWrites(transaction, catalog, parameters).attempt(bound).orElseGet(() -> {
             transaction.countDeletions();
             return KeyedWrites.rowsReadBy(bound, catalog, parameters)
@@ -194,10 +205,10 @@ final class DataStatements {
             return Optional.empty();
         }
         Catalog catalog = catalogFor(statement);
-        if (!KeyedWrites.editsRows(statement.bind(catalog, settings))) {
+        if (!KeyedWrites.editsRows(statement.bind(catalog, settings, access))) {
             return Optional.empty();
         }
-        BoundStatement bound = statement.bind(catalog, settings, parameters);
+        BoundStatement bound = statement.bind(catalog, settings, access, parameters);
         return KeyedWrites.rowsReadBy(bound, catalog, parameters)
                 .filter(rows -> rows.keys().size() == 1)
                 .flatMap(row -> {
@@ -249,8 +260,15 @@ final class DataStatements {
         transaction.requireWritable();
         // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
         Catalog catalog = transaction.currentCatalog();
-        var loader = new CopyLoader(
-                copy, copy.table().in(settings.searchPath().over(catalog)), catalog, settings.timeZone());
+        String table = copy.table().in(settings.searchPath().over(catalog));
+        var loader = new CopyLoader(copy, table, catalog, settings.timeZone());
+        access.require(Privilege.INSERT, table, catalog);
+        // It replaces the rows whose keys it gives.
+        if (!catalog.table(table).orElseThrow().hasRowId()
+                || copy.columns().stream().anyMatch(TableDefinition::isRowId)) {
+            access.require(Privilege.UPDATE, table, catalog);
+        }
+
         if (copy.binary()) {
             return new Result.Done("COPY " + loader.load(client.requestBinaryRows(loader.columnTypes()), transaction));
         }
@@ -289,7 +307,7 @@ final class DataStatements {
     /** Each table and view, as its name, its kind and its columns. */
     Iterator<Object[]> listRelations() {
         Catalog catalog = transaction.currentCatalog();
-        return new TreeMap<>(catalog.relations())
+        return new TreeMap<>(access.viewerOf(catalog).partOf(catalog).relations())
                 .entrySet().stream()
                         .filter(relation -> relation.getValue().index().isEmpty())
                         .map(relation -> new Object[] {
@@ -305,7 +323,7 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, parameters)) {
-            return modify(statement.bind(snapshot.catalog(), settings, parameters), parameters, snapshot);
+            return modify(statement.bind(snapshot.catalog(), settings, access, parameters), parameters, snapshot);
         }
     }
 
@@ -319,7 +337,7 @@ final class DataStatements {
         Catalog recent = transaction.recentCatalog();
         BoundStatement bound;
         try {
-            bound = statement.bind(recent, settings);
+            bound = statement.bind(recent, settings, access);
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();
             if (current.equals(recent)) {
@@ -354,7 +372,7 @@ final class DataStatements {
         }
         BoundStatement bound;
         try {
-            bound = statement.bind(latest.catalog(), settings, parameters);
+            bound = statement.bind(latest.catalog(), settings, access, parameters);
         } catch (RuntimeException e) {
             latest.close();
             throw e;

@@ -8,6 +8,7 @@ import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
+import dev.shunt.algebra.Grant;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
@@ -22,17 +23,22 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
+import dev.shunt.security.Users;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
- * The database as one user may use it. Whatever serves a client holds only this, so a new statement is checked without
- * its author's doing anything, and a new method of {@link Database} does not compile until it is given a role here.
+ * The database as one user may use it. Whatever serves a client holds only this, and a new method of {@link Database} does not compile
+ * until it is given a role here. Which tables and views a statement may use is for {@link dev.shunt.session.access.Access} to say, as
+ * a snapshot is read by stores, which views share with their inputs.
  */
 public record GuardedDatabase(Database database, Login login) implements Database {
+    static final String WRITING = "writing without a grant";
+
     private static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
 
     /** The command line tries again by itself, and on other nodes. */
@@ -44,25 +50,25 @@ public record GuardedDatabase(Database database, Login login) implements Databas
 
     @Override
     public Catalog recentCatalog() {
-        login.require(Role.READ, "reading");
+        login.require(Role.NONE, "reading");
         return database.recentCatalog();
     }
 
     @Override
     public Snapshot snapshot(CommitPoint atLeast) {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.snapshot(atLeast);
     }
 
     @Override
     public Snapshot flushedSnapshot() {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.flushedSnapshot();
     }
 
     @Override
     public FoundKeys findKeys(List<TableKeys> keys) {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.findKeys(keys);
     }
 
@@ -86,30 +92,42 @@ public record GuardedDatabase(Database database, Login login) implements Databas
 
     /** Also for a write that goes with another connection's commit. */
     void confirmWriter() {
-        login.requireConfirmed(Role.WRITE, "writing", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, WRITING, FAILOVER_PATIENCE);
+        requireWriter(_ -> true);
+    }
+
+    private void requireWriter(Predicate<Grant> suffices) {
+        Users.Account account = login.requireAccount();
+        if (!account.role().includes(Role.WRITE)
+                && database.recentCatalog()
+                        .grants()
+                        .ofWriters(account.grantees())
+                        .noneMatch(suffices)) {
+            login.require(Role.WRITE, WRITING);
+        }
     }
 
     @Override
     public RowLocks rowLocks() {
-        login.require(Role.WRITE, "writing");
+        requireWriter(_ -> true);
         return database.rowLocks();
     }
 
     @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.latestSnapshot(atLeast, flush);
     }
 
     @Override
     public Snapshot flush(CommitPoint atLeast) {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.flush(atLeast);
     }
 
     @Override
     public Changelog changelog(String view) {
-        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
+        login.requireConfirmed(Role.NONE, "reading", FAILOVER_PATIENCE);
         return database.changelog(view);
     }
 
@@ -122,18 +140,22 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     @Override
     public Outcome commit(Write write) {
         confirmWriter();
+        // Its statements may have been let in long ago, or by what this node remembered in an outage.
+        write.tables()
+                .forEach(table ->
+                        requireWriter(grant -> grant.covers(table.definition().name())));
         return database.commit(write);
     }
 
     @Override
     public Load beginLoad(LongConsumer memory) {
-        login.require(Role.WRITE, "writing");
+        requireWriter(_ -> true);
         return database.beginLoad(memory);
     }
 
     @Override
     public ScratchMap scratchMap(LongConsumer memory) {
-        login.require(Role.WRITE, "writing");
+        requireWriter(_ -> true);
         return database.scratchMap(memory);
     }
 

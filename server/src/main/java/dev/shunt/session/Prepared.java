@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Typing;
+import dev.shunt.session.access.Access;
 import dev.shunt.session.bind.Binder;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CommandParser;
@@ -146,7 +147,12 @@ public final class Prepared {
         }
     }
 
-    BoundStatement bind(Catalog catalog, Settings settings) {
+    /** The binding may be an earlier one. The authorization never is, and no bound statement leaves this class without it. */
+    BoundStatement bind(Catalog catalog, Settings settings, Access access) {
+        return access.authorize(bind(catalog, settings), catalog);
+    }
+
+    private BoundStatement bind(Catalog catalog, Settings settings) {
         SearchPath path = settings.searchPath();
         Typing typing = typingIn(settings.timeZone(), path);
         if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
@@ -191,8 +197,8 @@ public final class Prepared {
     }
 
     /** Binds it for running with these values. */
-    BoundStatement bind(Catalog catalog, Settings settings, List<Object> values) {
-        BoundStatement general = bind(catalog, settings);
+    BoundStatement bind(Catalog catalog, Settings settings, Access access, List<Object> values) {
+        BoundStatement general = bind(catalog, settings, access);
         if (values.size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
@@ -201,8 +207,11 @@ public final class Prepared {
             promise(general);
         }
         return general.needsValues()
-                ? bindBy(
-                        (sql, schema) -> Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, values),
+                ? access.authorize(
+                        bindBy(
+                                (sql, schema) ->
+                                        Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, values),
+                                catalog),
                         catalog)
                 : general;
     }

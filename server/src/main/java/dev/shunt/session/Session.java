@@ -9,6 +9,7 @@ import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
+import dev.shunt.session.access.Access;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.value.SqlException;
@@ -38,8 +39,10 @@ public final class Session implements AutoCloseable {
     private static final List<Field> PLAN_FIELDS = textFields(Stream.of("QUERY PLAN"));
     private static final List<Field> TABLE_FIELDS = textFields(Stream.of("name", "kind", "columns"));
     private static final List<Field> USER_FIELDS = textFields(Stream.of("name", "role"));
+    private static final List<Field> ROLE_FIELDS = textFields(Stream.of("name", "members"));
 
     private final GuardedDatabase database;
+    private final Access access;
     private final UserStatements users;
     private final Client client;
     private final TransactionBlock block;
@@ -52,6 +55,7 @@ public final class Session implements AutoCloseable {
 
     Session(
             GuardedDatabase database,
+            Access access,
             Client client,
             TransactionBlock block,
             SubscribeStatements subscriptions,
@@ -61,6 +65,7 @@ public final class Session implements AutoCloseable {
             Connections.Connection connection) {
         this.connection = connection;
         this.database = database;
+        this.access = access;
         this.users = new UserStatements(database, database.login());
         this.client = client;
         this.block = block;
@@ -114,8 +119,7 @@ public final class Session implements AutoCloseable {
     public void checkSyntax(Prepared statement) {
         cancellation.restart(settings.statementTimeout());
         // A write may be of any size, so that of a user who may not write is left to be refused.
-        boolean mayParse = !statement.isWrite()
-                || login().role().filter(role -> role.includes(Role.WRITE)).isPresent();
+        boolean mayParse = !statement.isWrite() || access.mayWrite();
         if (statement.command() instanceof Command.Data && mayParse) {
             data.checkSyntax(statement);
         }
@@ -141,6 +145,7 @@ public final class Session implements AutoCloseable {
             case Command.Fetch fetch when !fetch.discards() -> cursors().fieldsOf(fetch.cursor());
             case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
             case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
+            case Command.ShowRoles _ -> Optional.of(ROLE_FIELDS);
             case Command.Administer _ -> Optional.of(REPLY_FIELDS);
             default -> Optional.empty();
         };
@@ -207,6 +212,7 @@ public final class Session implements AutoCloseable {
             case Command.Administer call -> oneRow(REPLY_FIELDS, Stream.of(administer(call, parameters)), "CALL");
             case Command.ChangeUser user -> done(user.tag(), () -> changeUser(user.change()));
             case Command.ShowUsers _ -> Result.Rows.of(USER_FIELDS, users.list(), "SHOW");
+            case Command.ShowRoles _ -> Result.Rows.of(ROLE_FIELDS, users.listGroups(), "SHOW");
             case Command.Flush _ -> done("FLUSH", this::flush);
         };
     }
@@ -215,7 +221,7 @@ public final class Session implements AutoCloseable {
     public void resume(Prepared statement, boolean started) {
         admit(statement);
         if (started) {
-            database.login().require(Role.READ, "reading");
+            login().requireAccount();
         }
     }
 
@@ -253,7 +259,7 @@ public final class Session implements AutoCloseable {
 
     /** Gives the error as the client is to hear of it. */
     public SqlException fail(SqlException error) {
-        return block.fail(error);
+        return block.fail(access.redact(error));
     }
 
     public void cancel() {
@@ -278,12 +284,15 @@ public final class Session implements AutoCloseable {
         activity().running(statement.shown());
         block.commitReported();
         block.admit(statement.command());
+        access.nextRequest();
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
         if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {
-            database.login().require(Role.WRITE, "writing");
+            if (!access.mayWrite()) {
+                login().require(Role.WRITE, GuardedDatabase.WRITING);
+            }
         } else if (statement.command() instanceof Command.Data || statement.command() instanceof Command.Fetch) {
             // A transaction's snapshot and its cursors are read without asking the database again.
-            database.login().require(Role.READ, "reading");
+            login().requireAccount();
         }
         if (statement.command() instanceof Command.CopyFrom copy && copy.restore()) {
             database.login().require(Role.ADMIN, "a restore");

@@ -3,6 +3,8 @@ package dev.shunt.session;
 import dev.shunt.database.Database;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.security.Login;
+import dev.shunt.session.access.Access;
+import dev.shunt.session.access.LiveGrants;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.session.transaction.RowQueues;
 import dev.shunt.session.transaction.Transaction;
@@ -22,6 +24,7 @@ public final class Sessions {
 
     private final Database database;
     private final Feeds feeds;
+    private final LiveGrants grants;
     private final Connections connections = new Connections();
     private final RowQueues rowQueues = new RowQueues();
     private final QueryRunner runner = new QueryRunner();
@@ -31,20 +34,23 @@ public final class Sessions {
     public Sessions(Database database) {
         this.database = database;
         feeds = new Feeds(database);
+        grants = new LiveGrants(database);
     }
 
     public Session open(Client client, Login login, Settings settings) {
         var guarded = new GuardedDatabase(database, login);
+        var access = new Access(login, grants);
         var cancellation = new Cancellation();
         var transaction = new Transaction(guarded, memory, cancellation);
         Connections.Connection connection = connections.open(login, settings, cancellation);
         var block = new TransactionBlock(transaction, settings, client);
         return new Session(
                 guarded,
+                access,
                 client,
                 block,
-                new SubscribeStatements(guarded, feeds, block, settings, client, cancellation),
-                new DataStatements(guarded, rowQueues, runner, transaction, settings, client, connection),
+                new SubscribeStatements(guarded, access, feeds, block, settings, client, cancellation),
+                new DataStatements(guarded, access, rowQueues, runner, transaction, settings, client, connection),
                 settings,
                 cancellation,
                 connection);

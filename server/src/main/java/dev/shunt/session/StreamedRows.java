@@ -12,27 +12,34 @@ public final class StreamedRows implements RowCursor {
     private final Subscription subscription;
     private final Cancellation cancellation;
     private final Runnable beforeWaiting;
+    private final Runnable beforeGiving;
     private final boolean isFetch;
     private long left;
     private boolean waited;
 
-    /** {@code beforeWaiting} may write to the client. */
-    StreamedRows(Subscription subscription, Cancellation cancellation, Runnable beforeWaiting) {
-        this(subscription, cancellation, beforeWaiting, false, Long.MAX_VALUE);
+    /** {@code beforeWaiting} may write to the client. {@code beforeGiving} runs once rows have been read, and may throw. */
+    StreamedRows(Subscription subscription, Cancellation cancellation, Runnable beforeWaiting, Runnable beforeGiving) {
+        this(subscription, cancellation, beforeWaiting, beforeGiving, false, Long.MAX_VALUE);
     }
 
     private StreamedRows(
-            Subscription subscription, Cancellation cancellation, Runnable beforeWaiting, boolean isFetch, long most) {
+            Subscription subscription,
+            Cancellation cancellation,
+            Runnable beforeWaiting,
+            Runnable beforeGiving,
+            boolean isFetch,
+            long most) {
         this.subscription = subscription;
         this.cancellation = cancellation;
         this.beforeWaiting = beforeWaiting;
+        this.beforeGiving = beforeGiving;
         this.isFetch = isFetch;
         left = most;
     }
 
     /** At most so many of these rows, up to the next mark. Closing them leaves these open. */
     StreamedRows fetch(long most) {
-        return new StreamedRows(subscription, cancellation, beforeWaiting, true, most);
+        return new StreamedRows(subscription, cancellation, beforeWaiting, beforeGiving, true, most);
     }
 
     /** Whether these are all of a subscription's rows, and the last that was given is a mark. */
@@ -83,6 +90,7 @@ public final class StreamedRows implements RowCursor {
     }
 
     private void gave(int rows) {
+        beforeGiving.run();
         waited = false;
         left = isFetch && subscription.isAtMark() ? 0 : left - rows;
     }

@@ -1,9 +1,10 @@
 package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Privilege;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
-import dev.shunt.security.Role;
+import dev.shunt.session.access.Access;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.transaction.Cancellation;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Runs one connection's SUBSCRIBE statements. They take no part in its transaction, but end with it. */
 record SubscribeStatements(
         GuardedDatabase database,
+        Access access,
         Feeds feeds,
         TransactionBlock block,
         Settings settings,
@@ -60,24 +62,29 @@ record SubscribeStatements(
         var subscription = new Subscription(database, feeds, view, after.map(Bookmark::parse));
         block.portals().add(subscription::close);
         var told = new AtomicReference<Optional<String>>(Optional.empty());
+        Runnable requireRight = access.watch(view);
         Runnable beforeWaiting = () -> {
-            database.login().require(Role.READ, "reading");
+            requireRight.run();
             Optional<String> obstacle = subscription.obstacle();
             if (!told.getAndSet(obstacle).equals(obstacle)) {
                 obstacle.ifPresent(why -> client.warn(
-                        SqlState.CATCHING_UP, "the changes of \"%s\" are held back, as %s".formatted(view, why)));
+                        SqlState.CATCHING_UP,
+                        "the changes of \"%s\" are held back".formatted(view)
+                                + (access.seesInputs() ? ", as " + why : "")));
             }
             client.flush();
         };
         return new Result.Rows(
                 subscription.fields(),
-                new StreamedRows(subscription, cancellation, beforeWaiting),
+                new StreamedRows(subscription, cancellation, beforeWaiting, requireRight),
                 count -> "SELECT " + count);
     }
 
     private String viewOf(Command.Subscribe command) {
         try (Snapshot now = database.latestSnapshot(CommitPoint.START, false)) {
-            return command.view().in(settings.searchPath().over(now.catalog()));
+            String view = command.view().in(settings.searchPath().over(now.catalog()));
+            access.require(Privilege.SELECT, view, now.catalog());
+            return view;
         }
     }
 }

@@ -6,6 +6,8 @@ import dev.shunt.database.Database;
 import dev.shunt.security.Login;
 import dev.shunt.security.UserChange;
 import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Runs the statements about users, as commands to the coordinator. */
 final class UserStatements {
@@ -20,7 +22,8 @@ final class UserStatements {
     void change(UserChange change) {
         if (change.kind() == UserChange.Kind.ALTER
                 && change.name().equals(login.name())
-                && change.role().isEmpty()) {
+                && change.role().isEmpty()
+                && change.groups().isEmpty()) {
             var request =
                     new UserApi.OwnPassword(login.name(), change.verifier().orElseThrow());
             UserApi.CHANGE_OWN_PASSWORD.call(database, request);
@@ -32,7 +35,24 @@ final class UserStatements {
     /** Each user's name and role. */
     Iterator<Object[]> list() {
         return UserApi.USERS.call(database, Procedure.NOTHING).users().stream()
+                .filter(user -> !user.group())
                 .map(user -> new Object[] {user.name(), user.role().sqlName()})
                 .iterator();
+    }
+
+    /** Each group's name and members. */
+    Iterator<Object[]> listGroups() {
+        List<UserApi.User> all = UserApi.USERS.call(database, Procedure.NOTHING).users();
+        return all.stream()
+                .filter(UserApi.User::group)
+                .map(group -> new Object[] {group.name(), membersOf(group.name(), all)})
+                .iterator();
+    }
+
+    private static String membersOf(String group, List<UserApi.User> users) {
+        return users.stream()
+                .filter(user -> user.groups().contains(group))
+                .map(UserApi.User::name)
+                .collect(Collectors.joining(", "));
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.system;
 
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Privilege;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Expressions;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,6 +108,18 @@ final class CatalogTables {
                         .filter(named -> !named.getKey().startsWith(Catalog.held("")))
                         .flatMap(named -> named.getValue().index().stream()
                                 .map(index -> IndexListing.of(entry(named.getKey()), index, entry(index.relation())))));
+    }
+
+    /** Each privilege of these grantees on each live table and view, once. */
+    Stream<Object[]> grants(Predicate<String> grantees) {
+        return names().flatMap(name -> Stream.of(Privilege.values())
+                .flatMap(privilege -> catalog.grants().byName().values().stream()
+                        .filter(grant ->
+                                grant.covers(name) && grant.privileges().contains(privilege))
+                        .flatMap(grant -> grant.grantees().stream())
+                        .filter(grantees)
+                        .distinct()
+                        .map(grantee -> ClusterTables.row(name, grantee, privilege.name()))));
     }
 
     Stream<Object[]> columns() {

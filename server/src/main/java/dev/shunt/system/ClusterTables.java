@@ -18,18 +18,24 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The rows of the tables in {@code shunt.sql}. Those about the cluster are as of now, and not of the snapshot. */
-record ClusterTables(CatalogTables listing, Database database, SessionState session) {
+record ClusterTables(
+        CatalogTables listing, Database database, Database unguarded, Viewer viewer, SessionState session) {
     List<Object[]> rowsOf(String table) {
         Stream<Object[]> rows = switch (table) {
             case "shunt.relations" -> listing.relations();
             case "shunt.indexes" -> listing.indexes();
             case "shunt.columns" -> listing.columns();
+            case "shunt.grants" ->
+                listing.grants(grantee -> viewer.readsAll() || viewer.grantees().contains(grantee));
             case "shunt.definitions" ->
-                ask(MigrationApi.LINEAGE).relations().stream()
+                askForAnyone(MigrationApi.LINEAGE).relations().stream()
+                        .filter(relation -> viewer.reads(relation.name()))
                         .map(relation -> row(relation.name(), relation.path(), relation.sql()));
-            case "shunt.freshness" -> freshness(ask(StatusApi.STATUS));
+            case "shunt.freshness" -> freshness(askForAnyone(StatusApi.STATUS));
             case "shunt.sizes" ->
-                ask(StatusApi.SIZES).relations().stream().map(size -> row(size.name(), size.rows(), size.bytes()));
+                askForAnyone(StatusApi.SIZES).relations().stream()
+                        .filter(size -> viewer.reads(size.name()))
+                        .map(size -> row(size.name(), size.rows(), size.bytes()));
             case "shunt.settings" ->
                 session.settings().stream()
                         .map(setting -> row(setting.name(), setting.value(), setting.initialValue()));
@@ -147,6 +153,11 @@ record ClusterTables(CatalogTables listing, Database database, SessionState sess
                 (long) report.counts().created(),
                 (long) report.counts().changed(),
                 (long) report.counts().dropped());
+    }
+
+    /** The caller must leave out all that is not about the viewer's own tables and views. */
+    private <T> T askForAnyone(Procedure<Procedure.Empty, T> procedure) {
+        return procedure.call(unguarded, Procedure.NOTHING);
     }
 
     private <T> T ask(Procedure<Procedure.Empty, T> procedure) {

@@ -54,7 +54,7 @@ public final class SystemCatalog {
                 relations.putIfAbsent(name.substring(SEARCHED_SCHEMA.length()), relations.get(name));
             }
         }
-        return new Catalog(catalog.tables(), relations);
+        return catalog.withRelations(relations);
     }
 
     /** By their names, which start with the schema. */

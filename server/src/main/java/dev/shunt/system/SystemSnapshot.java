@@ -31,11 +31,19 @@ public final class SystemSnapshot implements Snapshot {
     private final ClusterTables facts;
     private final Map<String, List<Object[]>> known = new HashMap<>();
 
-    public SystemSnapshot(Snapshot data, Database database, SessionState session, QueryRunner runner) {
+    /** {@code database} checks the user's role. What {@code unguarded} answers is shown only as far as the viewer may see it. */
+    public SystemSnapshot(
+            Snapshot data,
+            Database database,
+            Database unguarded,
+            Viewer viewer,
+            SessionState session,
+            QueryRunner runner) {
         this.data = data;
         this.runner = runner;
         catalog = SystemCatalog.beside(data.catalog());
-        facts = new ClusterTables(new CatalogTables(data.catalog()), database, session);
+        facts = new ClusterTables(
+                new CatalogTables(viewer.partOf(data.catalog())), database, unguarded, viewer, session);
     }
 
     @Override

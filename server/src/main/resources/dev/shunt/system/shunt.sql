@@ -14,6 +14,8 @@ CREATE TABLE "shunt.columns" (
   relation BIGINT, ordinal INT, name TEXT, base_type TEXT, type_precision INT, type_scale INT, not_null BOOLEAN,
   default_value TEXT, PRIMARY KEY (relation, ordinal));
 
+CREATE TABLE "shunt.grants" (name TEXT, grantee TEXT, privilege TEXT, PRIMARY KEY (name, grantee, privilege));
+
 CREATE TABLE "shunt.definitions" (name TEXT PRIMARY KEY, path TEXT, sql TEXT);
 
 CREATE TABLE "shunt.freshness" (

@@ -67,6 +67,9 @@ public sealed interface BoundStatement {
 
         record DoNothing() implements OnConflict {}
 
+        /** In place of {@link Overwrite}, for a user who may not update the table. */
+        record Refuse() implements OnConflict {}
+
         /** Both parts see the existing row, then the proposed one. {@code newRow} has every column. */
         record DoUpdate(List<Expression> newRow, Expression condition) implements OnConflict {}
     }

@@ -16,6 +16,7 @@ record Declaration(SourceFile file, Definition definition) {
         return switch (definition) {
             case Definition.View view -> view.inputs();
             case Definition.Index index -> List.of(index.relation().name());
+            case Definition.Granting granting -> granting.relations();
             case Definition _ -> List.of();
         };
     }

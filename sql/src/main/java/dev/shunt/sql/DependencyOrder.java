@@ -51,7 +51,8 @@ final class DependencyOrder {
                     new SourceError(
                             declaration.definition().name().offset(),
                             SqlState.DUPLICATE_TABLE,
-                            "relation \"" + declaration.name() + "\" is already defined at " + earlier.place()));
+                            (declaration.definition() instanceof Definition.Granting ? "\"" : "relation \"")
+                                    + declaration.name() + "\" is already defined at " + earlier.place()));
         }
     }
 
@@ -77,7 +78,7 @@ final class DependencyOrder {
 
     private Optional<Declaration> find(Name input, Declaration reader) {
         String name = input.text();
-        if (!byName.containsKey(name)) {
+        if (!byName.containsKey(name) || byName.get(name).definition() instanceof Definition.Granting) {
             errors.accept(reader, FromBinder.noSuchRelation(input, Suggestions.hint(name, byName.keySet())));
         }
         if (byName.containsKey(name) && byName.get(name).definition() instanceof Definition.Index) {

@@ -2,6 +2,7 @@ package dev.shunt.sql;
 
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Grant;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.Schema;
@@ -80,6 +81,7 @@ public final class GraphReader {
         var tables = new ArrayList<TableDefinition>();
         var views = new ArrayList<ViewDefinition>();
         var renamings = new ArrayList<Renaming>();
+        var grants = new ArrayList<Grant>();
         var stillBound = new HashMap<ViewContext, BoundView>();
         for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
@@ -113,6 +115,7 @@ public final class GraphReader {
                                 stillBound.put(context, bound);
                             });
                 }
+                case Definition.Granting granting -> grants.add(granting.grant());
                 case Definition.TimeZone _, Definition.Faulty _ -> {}
             }
         }
@@ -123,7 +126,7 @@ public final class GraphReader {
             tables.add(ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
             views.addFirst(ClockTables.VIEW);
         }
-        return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
+        return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings), List.copyOf(grants));
     }
 
     /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */

@@ -7,9 +7,16 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import java.util.List;
 
-/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. An index and the time zone count as views, as they hold no data. */
+/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. An index, a grant and the time zone count as views, as they hold no data. */
 public record WrittenDefinition(
-        String name, boolean isView, boolean isIndex, String path, String sql, int offset, List<String> inputs) {
+        String name,
+        boolean isView,
+        boolean isIndex,
+        boolean isGrant,
+        String path,
+        String sql,
+        int offset,
+        List<String> inputs) {
     /** Parses the files, and checks nothing else. */
     public static List<WrittenDefinition> allIn(List<SourceFile> files) {
         return files.stream().flatMap(file -> in(file, files).stream()).toList();
@@ -22,6 +29,7 @@ public record WrittenDefinition(
                         definition.name().text(),
                         !(definition instanceof Definition.Table),
                         definition instanceof Definition.Index,
+                        definition instanceof Definition.Granting,
                         file.path(),
                         definition.sql(),
                         definition.offset(),

@@ -16,6 +16,9 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.ledger.Chronicle;
 import dev.shunt.ledger.MigrationHistory;
+import dev.shunt.security.Role;
+import dev.shunt.security.Users;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
@@ -42,6 +45,19 @@ final class OldRecords {
 
     static <T> List<T> allAs(Class<T> type, List<? extends Record> old) {
         return old.stream().map(each -> as(type, each)).toList();
+    }
+
+    /** Each keeps the role that it had. */
+    static Users users(ReleasedState.Accounts old) {
+        return new Users(
+                old.version(),
+                old.accounts().stream()
+                        .map(user -> new Users.Account(
+                                user.name(),
+                                user.since(),
+                                Role.valueOf(user.role()),
+                                user.verifier().map(verifier -> as(ScramVerifier.class, verifier))))
+                        .toList());
     }
 
     static ClusterShape shape(ReleasedState.Shape old) {

@@ -1,7 +1,5 @@
 package dev.shunt.upgrade;
 
-import static dev.shunt.upgrade.OldRecords.as;
-
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
@@ -12,7 +10,6 @@ import dev.shunt.node.NodeSettings;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Refusal;
-import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import dev.shunt.upgrade.ConversionCalls.BaseRows;
@@ -46,7 +43,7 @@ record Seed(
             Journal journal = new CarriedJournal(old).journal();
             var begin = new Step.BeginImport(
                     shapeOf(old.shape(), settings).atFeatureLevel(Format.featureLevel()),
-                    as(Users.class, old.users()),
+                    OldRecords.users(old.users()),
                     journal,
                     OldRecords.chronicle(old.history()),
                     storesOf(old.failedViews(), journal.live()),

@@ -58,7 +58,8 @@ public final class VouchCommand implements Callable<Integer> {
     private int report(AdminClient client, Outage outage) {
         int coordinator = client.status().coordinator();
         // Nobody who is left may know of a drop that was lost, so all are named.
-        List<UserApi.User> users = client.users();
+        List<UserApi.User> users =
+                client.users().stream().filter(user -> !user.group()).toList();
         cluster.result(
                 Map.of("vouched_for", outage.survivors(), "coordinator", coordinator, "users", users),
                 () -> """

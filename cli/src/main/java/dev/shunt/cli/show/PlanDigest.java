@@ -47,7 +47,11 @@ final class PlanDigest {
         return switch (item.action()) {
             case ALTER -> !item.diff().isEmpty();
             case CREATE ->
-                items.stream().filter(each -> each.action() == Action.CREATE).count() <= MOST_NEW_DEFINITIONS_SHOWN;
+                !item.diff().isEmpty()
+                        && items.stream()
+                                        .filter(each -> each.action() == Action.CREATE)
+                                        .count()
+                                <= MOST_NEW_DEFINITIONS_SHOWN;
             case DROP, DOWNSTREAM -> false;
         };
     }

@@ -1,7 +1,10 @@
 package dev.shunt.cli.track;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.input.GraphInput;
+import dev.shunt.sql.WrittenDefinition;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -38,9 +41,23 @@ public final class Selector {
 
     /** With nothing to select, it starts from all. */
     public List<DefinitionEdit> pick(List<String> select, List<String> exclude) {
-        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : union(select));
-        names.removeAll(union(exclude));
+        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withGrants(union(select)));
+        names.removeAll(withGrants(union(exclude)));
         return edits.stream().filter(edit -> names.contains(edit.name())).toList();
+    }
+
+    /** A grant that comes or goes does so with any of its tables and views. */
+    private Set<String> withGrants(Set<String> names) {
+        var all = new HashSet<>(names);
+        for (DefinitionEdit edit : edits) {
+            DefinitionText text = edit.after().or(edit::before).orElseThrow();
+            WrittenDefinition written = WrittenDefinition.allIn(List.of(new SourceFile(text.path(), text.sql())))
+                    .getFirst();
+            if (written.isGrant() && written.inputs().stream().anyMatch(names::contains)) {
+                all.add(edit.name());
+            }
+        }
+        return all;
     }
 
     private Set<String> union(List<String> selectors) {

@@ -25,6 +25,23 @@ class SelectorTest {
     private static final List<SourceFile> BASE =
             List.of(view("marts/finance/mid", "TABLE t"), view("marts/gone", "TABLE t"));
 
+    @Test
+    void aGrantComesAndGoesWithItsView() {
+        String views = "CREATE VIEW a AS SELECT 1; CREATE VIEW b AS SELECT 2;";
+        var before = new GraphText(List.of(new SourceFile("g.sql", views + "GRANT SELECT ON a TO x")));
+        List<SourceFile> files =
+                List.of(new SourceFile("g.sql", views + "GRANT SELECT ON a TO y; GRANT SELECT ON b TO y"));
+        var after = new GraphText(files);
+        var selector = new Selector(null, after, before.editsTo(after));
+
+        assertThat(selector.pick(List.of("a"), List.of()))
+                .extracting(DefinitionEdit::name)
+                .containsExactly("grant select on a to x", "grant select on a to y");
+        assertThat(selector.pick(List.of(), List.of("a")))
+                .extracting(DefinitionEdit::name)
+                .containsExactly("grant select on b to y");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             mid                 | mid

@@ -8,6 +8,7 @@ import dev.shunt.security.Users;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,7 @@ final class Accounts {
 
     UserApi.UserList list() {
         return new UserApi.UserList(term.state().users().accounts().stream()
-                .map(account -> new UserApi.User(account.name(), account.role()))
+                .map(account -> new UserApi.User(account.name(), account.role(), account.groups(), account.group()))
                 .toList());
     }
 
@@ -44,7 +45,12 @@ final class Accounts {
                     request.author(),
                     change.name(),
                     next.find(change.name())
-                            .map(account -> "has the role " + account.role().sqlName())
+                            .map(account -> account.group()
+                                    ? "is a role"
+                                    : "has the role " + account.role().sqlName()
+                                            + account.groups().stream()
+                                                    .map(", "::concat)
+                                                    .collect(Collectors.joining()))
                             .orElse("is gone"));
             return new UserApi.Changed(next.version());
         });

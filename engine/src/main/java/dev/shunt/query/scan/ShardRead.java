@@ -15,6 +15,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.value.ChainedCursor;
+import dev.shunt.value.RevealingException;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -287,9 +288,10 @@ public final class ShardRead implements RowCursor {
         String place = origin.equals(name)
                 ? "view \"%s\"".formatted(name)
                 : "view \"%s\", which \"%s\" reads,".formatted(origin, name);
-        return new SqlException(
+        return new RevealingException(
                 failure.state(),
                 "%s in %s for the row %s. The view can be read again once that row is mended."
-                        .formatted(failure.message(), place, failure.row()));
+                        .formatted(failure.message(), place, failure.row()),
+                "view \"%s\" fails on a row, and can be read again once that is mended".formatted(name));
     }
 }

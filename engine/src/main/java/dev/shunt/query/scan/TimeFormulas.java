@@ -11,6 +11,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Lists;
+import dev.shunt.value.RevealingException;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -68,9 +69,10 @@ final class TimeFormulas {
                 Object[] failure = failures.next();
                 if (failure != null) {
                     String[] stateAndMessage = ((String) failure[0]).split(":", 2);
-                    return Optional.of(new SqlException(
+                    return Optional.of(new RevealingException(
                             SqlState.valueOf(stateAndMessage[0]),
-                            "%s in view \"%s\", in a formula that uses the time".formatted(stateAndMessage[1], view)));
+                            "%s in view \"%s\", in a formula that uses the time".formatted(stateAndMessage[1], view),
+                            "view \"%s\" fails in a formula that uses the time".formatted(view)));
                 }
             }
         }

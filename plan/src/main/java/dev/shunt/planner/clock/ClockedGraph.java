@@ -51,7 +51,8 @@ public final class ClockedGraph {
                         .map(concessions::appliedTo)
                         .map(this::planned)
                         .toList(),
-                written.renamings());
+                written.renamings(),
+                written.grants());
     }
 
     /** The views whose calls the dataflow would evaluate for a store. */

@@ -81,6 +81,8 @@ public sealed interface Command {
 
     record ShowUsers() implements Command {}
 
+    record ShowRoles() implements Command {}
+
     record Flush() implements Command {}
 
     /** Without a value, the setting goes back to its default. */

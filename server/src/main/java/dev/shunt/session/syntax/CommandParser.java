@@ -12,18 +12,8 @@ import java.util.Set;
 /** Reads one statement as far as is needed to know what to do with it. */
 public final class CommandParser {
     private static final Set<String> DEFINING = Set.of("create", "alter", "drop", "refresh", "comment");
-    private static final Set<String> UNSUPPORTED = Set.of(
-            "analyze",
-            "do",
-            "execute",
-            "grant",
-            "listen",
-            "merge",
-            "notify",
-            "prepare",
-            "revoke",
-            "truncate",
-            "vacuum");
+    private static final Set<String> UNSUPPORTED =
+            Set.of("analyze", "do", "execute", "listen", "merge", "notify", "prepare", "truncate", "vacuum");
 
     private final Span sql;
     private final Lexer lexer;
@@ -125,6 +115,8 @@ public final class CommandParser {
             case "create" -> aboutUser(verb).create();
             case "alter" -> aboutUser(verb).alter();
             case "drop" -> aboutUser(verb).drop();
+            case "grant" -> new UserParser(lexer, true).grant();
+            case "revoke" -> new UserParser(lexer, true).revoke();
             case "discard" -> {
                 lexer.expect("all");
                 yield new Command.DiscardAll();
@@ -144,14 +136,18 @@ public final class CommandParser {
         if (lexer.accept("tables")) {
             return new Command.ShowTables();
         }
+        if (lexer.accept("roles")) {
+            return new Command.ShowRoles();
+        }
         return lexer.accept("users") ? new Command.ShowUsers() : settings.show();
     }
 
     private UserParser aboutUser(String verb) {
-        if (!lexer.accept("user")) {
+        boolean isUser = lexer.accept("user");
+        if (!isUser && !lexer.accept("role")) {
             throw refusal(verb);
         }
-        return new UserParser(lexer);
+        return new UserParser(lexer, isUser);
     }
 
     /** The options that only add figures are accepted, and change nothing. */

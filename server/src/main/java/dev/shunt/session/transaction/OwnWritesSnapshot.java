@@ -45,7 +45,7 @@ final class OwnWritesSnapshot implements SnapshotOver {
                 relations.put(name, aliased(relations.get(name), table.store()));
             }
         }
-        catalog = new Catalog(committed.catalog().tables(), relations);
+        catalog = committed.catalog().withRelations(relations);
     }
 
     private Catalog.Readable aliased(Catalog.Readable table, Store.Table store) {

@@ -46,7 +46,7 @@ public final class BlindWrites {
     static boolean overwrites(BoundStatement.Insert insert) {
         return switch (insert.onConflict()) {
             case OnConflict.Overwrite _ -> true;
-            case OnConflict.DoNothing _ -> false;
+            case OnConflict.DoNothing _, OnConflict.Refuse _ -> false;
             case OnConflict.DoUpdate(List<Expression> newRow, Expression condition) ->
                 condition.equals(Expression.TRUE)
                         && IntStream.range(0, newRow.size())

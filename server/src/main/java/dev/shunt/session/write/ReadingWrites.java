@@ -58,6 +58,16 @@ public final class ReadingWrites {
                             edit.insert(proposed);
                         }
                     });
+                case OnConflict.Refuse _ ->
+                    forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
+                        if (existing.isPresent() || edit.hasTouched(proposed)) {
+                            throw new SqlException(
+                                    SqlState.UNIQUE_VIOLATION,
+                                    "duplicate key value violates unique constraint \"%s_pkey\", and replacing the row needs the privilege UPDATE"
+                                            .formatted(insert.table().name()));
+                        }
+                        edit.insert(proposed);
+                    });
                 case OnConflict.DoUpdate doUpdate ->
                     forEachWithExisting(insert.rows(), edit, insertOrUpdate(doUpdate, edit));
             }

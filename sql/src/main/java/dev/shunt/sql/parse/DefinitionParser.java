@@ -69,7 +69,9 @@ public final class DefinitionParser {
             int start = tokens.offset();
             current = new Name(start, "");
             try {
-                if (tokens.sees("comment", "on") || tokens.sees("create", "schema")) {
+                if (tokens.sees("comment", "on")
+                        || tokens.sees("create", "schema")
+                        || tokens.sees("grant", "usage", "on", "schema")) {
                     skipRemark();
                 } else if (!tokens.sees(";")) {
                     definitions.add(ended(definition()));
@@ -83,11 +85,15 @@ public final class DefinitionParser {
         return List.copyOf(definitions);
     }
 
-    /** A schema exists as soon as a name has it, and a comment stays in its file, so neither is a definition. */
+    /** A schema exists as soon as a name has it, everyone may use it, and a comment stays in its file. So none is a definition. */
     private void skipRemark() {
         if (tokens.accept("create", "schema")) {
             tokens.accept("if", "not", "exists");
             ended(tokens.name());
+        } else if (tokens.accept("grant", "usage", "on", "schema")) {
+            tokens.list(tokens::name);
+            tokens.expect("to");
+            ended(tokens.list(tokens::name));
         } else {
             while (!tokens.accept("is")) {
                 if (tokens.sees(";")) {
@@ -129,6 +135,21 @@ public final class DefinitionParser {
         if (tokens.accept("create", "index")) {
             return IndexParser.parse(tokens, start);
         }
+        if (tokens.accept("grant")) {
+            return GrantParser.parse(tokens, start);
+        }
+        if (tokens.sees("revoke")) {
+            throw new SourceError(
+                    start,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "REVOKE is not supported in a graph: delete the GRANT, and apply");
+        }
+        if (tokens.sees("create", "role") || tokens.sees("create", "user")) {
+            throw new SourceError(
+                    start,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "users and roles are no part of the graph: have an admin send this statement to the cluster");
+        }
         if (tokens.sees("create", "unique", "index")) {
             throw new SourceError(
                     start,
@@ -149,7 +170,7 @@ public final class DefinitionParser {
                 start,
                 SqlState.FEATURE_NOT_SUPPORTED,
                 command.toString().toUpperCase(Locale.ROOT)
-                        + " is not supported: a graph holds tables, views, indexes, schemas, comments and its time zone");
+                        + " is not supported: a graph holds tables, views, indexes, grants, schemas, comments and its time zone");
     }
 
     private Name newName() {

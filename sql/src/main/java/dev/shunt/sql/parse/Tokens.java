@@ -154,12 +154,22 @@ final class Tokens {
     /** The name of a table or view that is defined or written, which cannot be in one of the system's schemas. */
     List<Name> ownName() {
         List<Name> parts = qualifiedName();
-        if (parts.size() > 1 && SYSTEM_SCHEMAS.contains(parts.getFirst().text())) {
-            throw SourceError.unsupported(
-                    parts.getFirst().offset(),
-                    "changing the schema \"" + parts.getFirst().text() + "\"");
+        if (parts.size() > 1) {
+            requireOwn(parts.getFirst());
         }
         return parts;
+    }
+
+    Name ownSchema() {
+        Name schema = name();
+        requireOwn(schema);
+        return schema;
+    }
+
+    private static void requireOwn(Name schema) {
+        if (SYSTEM_SCHEMAS.contains(schema.text())) {
+            throw SourceError.unsupported(schema.offset(), "changing the schema \"" + schema.text() + "\"");
+        }
     }
 
     /** Goes to the end of the statement. */

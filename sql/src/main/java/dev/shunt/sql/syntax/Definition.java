@@ -1,5 +1,6 @@
 package dev.shunt.sql.syntax;
 
+import dev.shunt.algebra.Grant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -45,6 +46,9 @@ public sealed interface Definition {
             String sql,
             int offset)
             implements Definition {}
+
+    /** {@code relations} holds each mention of a table or view. */
+    record Granting(Name name, Grant grant, List<Name> relations, String sql, int offset) implements Definition {}
 
     /** {@code SET TIME ZONE}, which holds for the whole graph. Its name is always {@link #NAME}. */
     record TimeZone(Name name, Name zone, String sql, int offset) implements Definition {

@@ -1,0 +1,172 @@
+package dev.shunt.session.access;
+
+import dev.shunt.algebra.Privilege;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Grants;
+import dev.shunt.security.Login;
+import dev.shunt.security.Role;
+import dev.shunt.security.Users;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.system.Viewer;
+import dev.shunt.value.RevealingException;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+
+/**
+ * Decides what one connection may do with which table or view. Nothing is allowed unless the user's role or a grant says so.
+ *
+ * <p>A grant must be in the version that the statement reads, since one that came later may be meant for other rows. It must also be in the
+ * live version, so that an open transaction does not keep it.
+ */
+public final class Access {
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+
+    private final Login login;
+    private final LiveGrants live;
+    private long requests;
+
+    public Access(Login login, LiveGrants live) {
+        this.login = login;
+        this.live = live;
+    }
+
+    /** Gives the statement as this user may run it, or throws. It must have been bound against that catalog. */
+    public BoundStatement authorize(BoundStatement statement, Catalog catalog) {
+        Users.Account account = login.requireAccount();
+        if (account.role().includes(statement instanceof BoundStatement.Query ? Role.READ : Role.WRITE)) {
+            return statement;
+        }
+        // The others are system tables, which show each user only their own part.
+        Need.of(statement)
+                .filter(need -> catalog.relations().containsKey(need.relation()))
+                .forEach(need -> require(account, need, catalog));
+
+        return statement instanceof BoundStatement.Insert insert
+                        && Need.mayOverwrite(insert)
+                        && !meets(
+                                account,
+                                new Need(Privilege.UPDATE, insert.table().name()),
+                                catalog)
+                ? new BoundStatement.Insert(
+                        insert.table(),
+                        insert.rows(),
+                        new BoundStatement.OnConflict.Refuse(),
+                        insert.returning(),
+                        insert.parameterTypes(),
+                        insert.needsValues())
+                : statement;
+    }
+
+    public void require(Privilege privilege, String relation, Catalog catalog) {
+        require(login.requireAccount(), new Need(privilege, relation), catalog);
+    }
+
+    /** Whether the user may change any table at all. */
+    public boolean mayWrite() {
+        return login.account()
+                .filter(account -> account.role().includes(Role.WRITE)
+                        || live.satisfy(grants ->
+                                grants.ofWriters(account.grantees()).findAny().isPresent()))
+                .isPresent();
+    }
+
+    public Viewer viewerOf(Catalog catalog) {
+        Users.Account account = login.requireAccount();
+        return new Viewer(
+                account.role().includes(Role.READ),
+                account.grantees(),
+                (privilege, relation) -> meets(account, new Need(privilege, relation), catalog));
+    }
+
+    /** The client asks for something more, so the cursors that are open must be authorized again. */
+    public void nextRequest() {
+        requests++;
+    }
+
+    /** The rows of a query that has just been authorized. */
+    public RowCursor guard(RowCursor rows, BoundStatement query, Catalog catalog) {
+        if (login instanceof Login.Trusted) {
+            return rows;
+        }
+        return new RowCursor() {
+            private long authorizedIn = requests;
+
+            @Override
+            public Object[] next() {
+                if (authorizedIn != requests) {
+                    authorize(query, catalog);
+                    authorizedIn = requests;
+                }
+                return rows.next();
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+
+    /**
+     * Gives what throws once the user may no longer read the view. Run it between reading a row and sending it: the swap that ends a grant
+     * may also be the one that adds rows which the user must not see.
+     */
+    public Runnable watch(String view) {
+        if (login instanceof Login.Trusted) {
+            return () -> {};
+        }
+        var need = new Need(Privilege.SELECT, view);
+        return new Runnable() {
+            private Grants passed;
+            private long passedAtNanos;
+
+            @Override
+            @SuppressWarnings("ReferenceEquality") // It runs for each row.
+            public void run() {
+                Grants known = live.known();
+                long now = System.nanoTime();
+                if (known != passed || now - passedAtNanos > WATCH_INTERVAL.toNanos()) {
+                    if (!meetsNow(login.requireAccount(), need)) {
+                        throw refusal(need);
+                    }
+                    passed = known;
+                    passedAtNanos = now;
+                }
+            }
+        };
+    }
+
+    /** Whether the user may be told of the rows behind a view. */
+    public boolean seesInputs() {
+        return login.role().filter(role -> role.includes(Role.READ)).isPresent();
+    }
+
+    /** The error as this user may hear of it. */
+    public SqlException redact(SqlException error) {
+        return error instanceof RevealingException revealing && !seesInputs() ? revealing.redacted() : error;
+    }
+
+    private void require(Users.Account account, Need need, Catalog catalog) {
+        if (!meets(account, need, catalog)) {
+            throw refusal(need);
+        }
+    }
+
+    private boolean meets(Users.Account account, Need need, Catalog catalog) {
+        return account.role().includes(need.role())
+                || (need.isMetBy(catalog.grants(), account) && meetsNow(account, need));
+    }
+
+    private boolean meetsNow(Users.Account account, Need need) {
+        return account.role().includes(need.role()) || live.satisfy(grants -> need.isMetBy(grants, account));
+    }
+
+    private SqlException refusal(Need need) {
+        return new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for \"%s\": user \"%s\" has not been granted %s on it"
+                        .formatted(need.relation(), login.name(), need.privilege()));
+    }
+}
