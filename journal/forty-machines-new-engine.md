@@ -59,3 +59,21 @@ What is left, worst first:
 ## The third question
 Do run files survive a real power cut, which drops what was not flushed, and what do a cut, a frozen coordinator and a lost zone cost in mid-change when each node has gigabytes?
 On one machine a killed process keeps its page cache, and repairs cross no network. Fifteen machines are the fewest that have five voters, spares and several copysets in each of three zones.
+
+## The third run
+Commit `37b9eed8`, once: 15 machines as above, 60 shards, 300M rows and 37,500 changes a second. There was no run without faults to compare with.
+
+| Fault | During | The change took |
+|---|---|--:|
+| A voter's power was cut, and it started again after 10 s | 05 | 27 s |
+| The coordinator was frozen for 30 s | 06 | 41 s |
+| A zone was cut off until the end | 11 | 82 s |
+
+The totals and 456 invariants were right, and no read failed. The worst lag was 9.2 s, and the worst ten seconds got 5,476 changes a second. The zone's replicas were made again in under half a minute, which took
+each disk from 3.6 to 5.5 GB. Then the power of all machines was cut under twelve writers, five seconds after a swap. All 781,400 acknowledged rows were there, and so was the new version.
+`verify --sample 0.1%` found the first 25 views right, and was stopped after 100 s. After a second such cut the cluster was healthy in 7 s.
+
+It also showed:
+- One machine was at 95-99% throughout, while the median was at 25-60%. The first build took 93 s, and passed its bound of 90.5.
+- A disk that needed 206 ms under a bulk write was called slow, and all shards went back to a checkpoint.
+- Change 12 took 365 MB against a bound of 41.
