@@ -44,9 +44,14 @@ require_command() {
   }
 }
 
+# At a terminal it asks first.
 install_package() {
   command -v apt-get >/dev/null || return 1
-  local as_root=()
+  local answer as_root=()
+  if [[ -t 0 ]]; then
+    read -r -p "Install $1 with apt-get? [y/N] " answer
+    [[ $answer == [yY]* ]] || return 1
+  fi
   [[ $(id -u) == 0 ]] || as_root=(sudo)
   echo "Installing $1..." >&2
   "${as_root[@]}" apt-get update -qq >&2 &&
