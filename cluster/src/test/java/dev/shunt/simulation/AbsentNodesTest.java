@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +82,55 @@ class AbsentNodesTest {
     }
 
     @Test
+    void aShardThatIsPutTogetherFromItsSpareGetsAStandInAtOnce() {
+        List<NodeId> replicas = homeOfFewVoters();
+        cluster.crash(replicas.getFirst());
+        long before = cluster.state().checkpoint().id().number();
+        world.runUntil(
+                "three checkpoints",
+                Calm.PATIENCE,
+                () -> cluster.state().checkpoint().id().number() >= before + 3);
+
+        long generation = cluster.state().generation().number();
+        cluster.nodes().forEach(cluster::crash);
+        cluster.nodes().stream()
+                .filter(node -> !replicas.subList(1, 3).contains(node))
+                .forEach(cluster::revive);
+        world.runUntil(
+                "a generation",
+                Calm.PATIENCE,
+                () -> cluster.state().generation().number() > generation);
+        long checkpoint = cluster.state().checkpoint().id().number();
+        world.runFor(ofSeconds(7));
+
+        assertThat(world.counts()).containsKey("disk: put a replica together");
+        assertThat(cluster.state().checkpoint().id().number()).isGreaterThan(checkpoint);
+        Calm.settle(cluster, completedFuture(null));
+    }
+
+    /** The node that both have yet to reach has more cut links than either of them. */
+    @Test
+    void twoThatReturnAndOpenOneLinkLateEndNoGeneration() {
+        List<NodeId> others = cluster.nodes().stream()
+                .filter(node -> !cluster.log.voters().contains(node))
+                .toList();
+        List<NodeId> away = others.subList(0, 2);
+        away.forEach(cluster::pause);
+        world.runFor(ofSeconds(10));
+        long generation = cluster.state().generation().number();
+        assertThat(cluster.state().generation().leaders()).contains(others.getLast());
+
+        for (NodeId node : away) {
+            cluster.network.cut(node, others.getLast());
+            cluster.revive(node);
+        }
+        world.runFor(ofMillis(1_500));
+
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+        Calm.settle(cluster, completedFuture(null));
+    }
+
+    @Test
     void nodesThatStayAwayAreReplaced() {
         two.forEach(cluster::crash);
         world.runFor(ofSeconds(80));
@@ -96,10 +146,7 @@ class AbsentNodesTest {
     /** The second wave is one shard's home and all that have no vote, and starts a node at a time. Returns its nodes. */
     private List<NodeId> restartInWaves(int secondsBetween) {
         Set<NodeId> voters = cluster.log.voters();
-        List<NodeId> missing = home.replicas().stream()
-                .filter(nodes -> nodes.stream().filter(voters::contains).count() <= 1)
-                .findFirst()
-                .orElseThrow();
+        List<NodeId> missing = homeOfFewVoters();
         List<NodeId> late = cluster.nodes().stream()
                 .filter(node -> missing.contains(node) || !voters.contains(node))
                 .toList();
@@ -113,6 +160,14 @@ class AbsentNodesTest {
         Calm.settle(cluster, completedFuture(null));
         assertThat(cluster.state().placement()).isEqualTo(home);
         return late;
+    }
+
+    private List<NodeId> homeOfFewVoters() {
+        return home.replicas().stream()
+                .filter(nodes ->
+                        nodes.stream().filter(cluster.log.voters()::contains).count() <= 1)
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<ShardId> shardsWhoseHome(Predicate<List<NodeId>> test) {

@@ -4,15 +4,20 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,44 @@ class RollingRestartTest {
         var _ = cluster.stop(rehearsal.shardLeaderOtherThan(coordinator));
 
         assertThat(rehearsal.await(read).rows()).isNotEmpty();
+    }
+
+    /** The late node is the one that stops, whose shards the read uses, or else the reader's, which pins their epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReadOutlastsALateFirstReportToTheNextCoordinator(boolean ofTheStoppingNode) {
+        begin(new Rehearsal(1));
+        cluster.traffic.stop();
+        world.runFor(ofSeconds(8));
+        NodeId stopping = cluster.log.leader().orElseThrow();
+        NodeId reader = cluster.nodes().stream()
+                .filter(node -> !node.equals(stopping))
+                .toList()
+                .getLast();
+        NodeId late = ofTheStoppingNode ? stopping : reader;
+        long term = cluster.log.term();
+        var relieved = new HashSet<NodeId>();
+        var probed = new AtomicBoolean();
+        world.watch(new Observer() {
+            @Override
+            public <Q> void sending(NodeId from, NodeId to, Endpoint<Q, ?> endpoint, Q request) {
+                if (request instanceof ToWorker.Probe probe && probe.term() > term) {
+                    relieved.addAll(probe.relieved());
+                    if (to.equals(late) && !probed.getAndSet(true)) {
+                        cluster.pause(late);
+                        world.after(ofMillis(1_500), () -> cluster.revive(late));
+                    }
+                }
+            }
+        });
+        var read = cluster.member(reader).client().read(false, ofSeconds(8), _ -> true);
+        world.runFor(ofMillis(200));
+
+        var _ = cluster.stop(stopping);
+
+        assertThat(rehearsal.await(read).rows()).isNotEmpty();
+        assertThat(cluster.log.leader().orElseThrow()).isNotIn(stopping, reader);
+        assertThat(relieved).isEmpty();
     }
 
     @ParameterizedTest

@@ -4,8 +4,6 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.EpochId;
-import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
@@ -112,8 +110,6 @@ public final class Prober {
                 }
             }
         }
-        // Until the other nodes have reported their pins, nothing may be released.
-        Retention retention = roster.isSettled() ? roster.retention() : new Retention(EpochId.NONE, new TreeSet<>());
         return new Probe(
                 term.number(),
                 state.generation().number(),
@@ -121,7 +117,7 @@ public final class Prober {
                 state.published().epoch(),
                 term.ledger().latest().epoch(),
                 term.ledger().readable().version(),
-                retention,
+                roster.retention(),
                 assigned,
                 repairs,
                 remains,
@@ -135,8 +131,9 @@ public final class Prober {
     /** A node that a new coordinator has yet to hear from is not silent, and may still serve reads from before a handover. */
     private SortedSet<NodeId> relieved() {
         var relieved = new TreeSet<>(term.shape().nodes());
-        relieved.removeIf(node -> (!roster.isSlow(node) && (roster.reports().containsKey(node) || !roster.isSettled()))
-                || term.state().generation().leaders().contains(node));
+        relieved.removeIf(
+                node -> (!roster.isSlow(node) && (roster.reports().containsKey(node) || roster.awaitsFirstReport(node)))
+                        || term.state().generation().leaders().contains(node));
         return relieved;
     }
 

@@ -18,6 +18,7 @@ final class Stragglers {
 
     private final EventLoop loop;
     private Optional<Outage> outage = Optional.empty();
+    private boolean inOutage;
     private Set<NodeId> usable = Set.of();
     private Duration lastArrival = Duration.ZERO;
 
@@ -30,14 +31,19 @@ final class Stragglers {
             lastArrival = loop.now();
         }
         usable = nowUsable;
+        inOutage = shardIsMissing;
         if (shardIsMissing) {
             outage = Optional.of(new Outage(seenWithin(WAVE).map(Outage::began).orElse(loop.now()), loop.now()));
         }
     }
 
-    /** Whether stand-ins should wait. In a long outage they stop waiting, so that no shard stays on one disk. */
+    /**
+     * Whether stand-ins should wait. In a long outage they stop waiting, so that no shard stays on one disk. Nor do they wait after one
+     * that ended with no arrival, as when a shard was put together from a replica and a spare.
+     */
     boolean areExpected() {
         return seenWithin(WAVE)
+                .filter(last -> inOutage || lastArrival.compareTo(last.began) > 0)
                 .filter(last -> isWithin(Roster.PATIENCE, last.began) || isWithin(WAVE, lastArrival))
                 .isPresent();
     }

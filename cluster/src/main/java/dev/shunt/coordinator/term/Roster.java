@@ -7,6 +7,7 @@ import dev.shunt.health.SlowNodes;
 import dev.shunt.health.Throughput;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Journal;
+import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
@@ -46,6 +47,12 @@ public final class Roster {
     private static final Duration PATIENCE_WITH_A_HANDOVER = Duration.ofSeconds(10);
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
 
+    /** The transport has called a peer silent by then. */
+    private static final Duration FIRST_REPORT_WITHIN = Duration.ofMillis(3_500);
+
+    /** A node's links open one by one, and a dial that was lost takes a second to time out. */
+    private static final Duration LINKS_OPEN_WITHIN = Duration.ofSeconds(2);
+
     private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(100);
 
     private final LeaderTerm term;
@@ -53,6 +60,7 @@ public final class Roster {
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Duration> lastAsked = new HashMap<>();
+    private final Map<NodeId, Duration> returnedAt = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
     /** Those whose silence has been logged. */
@@ -78,6 +86,7 @@ public final class Roster {
     public void heard(NodeId node, Report report, Duration askedAt) {
         Report before = up.put(node, report);
         if (missed.remove(node)) {
+            returnedAt.put(node, term.loop().now());
             LOG.info("{} is back", node);
         }
         lastHeard.put(node, term.loop().now());
@@ -155,6 +164,14 @@ public final class Roster {
                 .count();
         Duration grace = missing == 1 && term.state().generation().number() > 0 ? GRACE_IN_FAILOVER : GRACE;
         return missing == 0 || term.loop().since(startedAt).compareTo(grace) > 0;
+    }
+
+    /** Whether a new coordinator's first probe of the node is still on its way. It may then be well, and serve or pin reads. */
+    public boolean awaitsFirstReport(NodeId node) {
+        return term.loop().since(startedAt).compareTo(FIRST_REPORT_WITHIN) < 0
+                && !up.containsKey(node)
+                && !missed.contains(node)
+                && !term.transport().isRefusedBy(node);
     }
 
     /** Whether every node that is up has said what it holds of the recorded checkpoint. */
@@ -272,14 +289,15 @@ public final class Roster {
         return among.stream().filter(node -> holds(node, shard)).toList();
     }
 
-    /** Nodes that are up and can all reach each other. Where links are cut, the worst connected are left out. */
+    /** Nodes that are up and can all reach each other. Where links are cut, those that have just returned are left out, and then the worst connected. */
     public SortedSet<NodeId> usable() {
         var usable = new TreeSet<>(up.keySet());
         while (usable.stream()
                 .anyMatch(node -> !Collections.disjoint(up.get(node).silentPeers(), usable))) {
             usable.remove(Collections.max(
                     usable,
-                    Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
+                    Comparator.comparing((NodeId node) -> isReconnecting(node) && cutLinks(node, usable) > 0)
+                            .thenComparingLong(node -> cutLinks(node, usable))
                             .thenComparing(this::isSlow)
                             .thenComparing(node -> !node.equals(term.transport().self()))
                             // Others go on calling a newcomer silent for a moment, which must not cost a generation.
@@ -287,6 +305,12 @@ public final class Roster {
                                     node -> !term.state().generation().leaders().contains(node))));
         }
         return usable;
+    }
+
+    private boolean isReconnecting(NodeId node) {
+        return returnedAt.containsKey(node)
+                && term.loop().since(returnedAt.get(node)).compareTo(LINKS_OPEN_WITHIN) < 0
+                && !term.state().generation().leaders().contains(node);
     }
 
     /** Whether any node would be short of room after {@code moreBytes}. */
@@ -308,7 +332,11 @@ public final class Roster {
         return up.values().stream().anyMatch(report -> report.pressure().awaitsEpoch());
     }
 
+    /** Until all nodes have reported their pins, nothing may be released. */
     public Retention retention() {
+        if (!isSettled() || term.shape().nodes().stream().anyMatch(this::awaitsFirstReport)) {
+            return new Retention(EpochId.NONE, new TreeSet<>());
+        }
         return up.values().stream()
                 .map(Report::retention)
                 .reduce(
