@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,7 @@ final class ClusterSnapshot implements Snapshot {
     private final List<NodeId> leaders;
     private final LayoutCache.Version version;
     private final Pins pins;
+    private final Predicate<NodeId> givesUpOn;
     private final IntPredicate isRead;
     private final LongAdder scanned = new LongAdder();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -58,6 +60,7 @@ final class ClusterSnapshot implements Snapshot {
         this.transport = transport;
         this.version = version;
         this.pins = pins;
+        givesUpOn = ShardReplies.withPatience(pins::isRelieved);
         publication = frontier.publication();
         leaders = frontier.leaders();
         this.frontier = frontier;
@@ -165,7 +168,7 @@ final class ClusterSnapshot implements Snapshot {
                         leaders.get(shards.getFirst().number()),
                         new ToWorker.OpenScan(publication.epoch(), shards, read, prefix, work, mayTakeLong, ticket)))
                 .toList();
-        return new RemoteScan(transport, requests, ticket, pins::isRelieved, scanned::add);
+        return new RemoteScan(transport, requests, ticket, givesUpOn, scanned::add);
     }
 
     private boolean mayTakeLong(Flow flow, ShardWork work) {

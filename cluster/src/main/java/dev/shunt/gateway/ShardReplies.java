@@ -6,13 +6,25 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** Waits for the leaders of shards. A slow one may keep its link alive for long after others have taken over. */
 final class ShardReplies {
     private static final long MILLIS_BETWEEN_LOOKS = 50;
 
+    private static final long MILLIS_OF_PATIENCE = 2_000;
+
     private ShardReplies() {}
+
+    /**
+     * For all waits of one snapshot. A transaction cannot be run again for its client, so it stays with a relieved node that still
+     * answers, until it has waited two seconds in all.
+     */
+    static Predicate<NodeId> withPatience(Predicate<NodeId> isRelieved) {
+        var waited = new AtomicLong();
+        return node -> waited.addAndGet(MILLIS_BETWEEN_LOOKS) >= MILLIS_OF_PATIENCE && isRelieved.test(node);
+    }
 
     /** @throws ExecutionException also once the node is {@linkplain Pins#isRelieved relieved} */
     static <T> T await(NodeId node, Future<T> reply, Predicate<NodeId> isRelieved)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.topology.NodeId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ShardRepliesTest {
@@ -21,7 +23,27 @@ class ShardRepliesTest {
     }
 
     @Test
-    void oneThatIsOnlyLateIs() throws InterruptedException, ExecutionException {
+    void aSnapshotStaysWithARelievedNodeUntilItHasWaitedLongInAll() throws InterruptedException, ExecutionException {
+        Predicate<NodeId> givesUpOn = ShardReplies.withPatience(NODE::equals);
+
+        assertThat(answeredAtLook(25, givesUpOn)).isEqualTo("rows");
+        assertThatThrownBy(() -> answeredAtLook(25, givesUpOn)).hasMessageContaining("its shards have moved");
+    }
+
+    private static String answeredAtLook(int look, Predicate<NodeId> givesUpOn)
+            throws InterruptedException, ExecutionException {
+        var late = new CompletableFuture<String>();
+        var looks = new AtomicInteger();
+        return ShardReplies.await(NODE, late, node -> {
+            if (looks.incrementAndGet() == look) {
+                late.complete("rows");
+            }
+            return givesUpOn.test(node);
+        });
+    }
+
+    @Test
+    void oneThatIsOnlyLateIsWaitedFor() throws InterruptedException, ExecutionException {
         assertThat(ShardReplies.await(NODE, reply, _ -> !reply.complete("rows")))
                 .isEqualTo("rows");
     }
