@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -176,7 +177,10 @@ final class Saves {
         });
     }
 
-    /** The offer stands until all have answered, as a follower that was not waited for goes on downloading. */
+    /**
+     * The offer stands until all followers have answered, as one that was not waited for goes on downloading. A spare that a late
+     * follower overtakes is cut short, which is no failure.
+     */
     private <T> Replication send(
             Followers followers,
             Endpoint<T, Staged> endpoint,
@@ -185,6 +189,7 @@ final class Saves {
             Duration grace,
             String what) {
         Duration patience = Duration.ofMillis(PATIENCE_MILLIS + offer.bytes() / SLOWEST_BYTES_EACH_MILLISECOND);
+        var withdrawn = new AtomicBoolean();
         var replication = new Replication(
                 followers,
                 node -> whileItReads(
@@ -194,11 +199,16 @@ final class Saves {
                                         .thenApply(Staged::receipt),
                                 patience)
                         .exceptionally(failure -> {
-                            LOG.info("{} did not stage {}: {}", node, what, failure.toString());
+                            if (!withdrawn.get()) {
+                                LOG.info("{} did not stage {}: {}", node, what, failure.toString());
+                            }
                             return Receipt.NOTHING;
                         }),
                 CompletableFuture.delayedExecutor(grace.toMillis(), TimeUnit.MILLISECONDS)::execute);
-        var _ = replication.ended().thenRun(() -> server.withdraw(offer.id()));
+        var _ = replication.ended().thenRun(() -> {
+            withdrawn.set(true);
+            server.withdraw(offer.id());
+        });
         return replication;
     }
 

@@ -60,7 +60,7 @@ public interface ShardReplicas {
     /** Like {@link #repair}, when no node holds the recorded checkpoint, but these have parts of the shard. */
     CompletableFuture<Void> salvage(ShardId shard, List<NodeId> from);
 
-    /** Whether it has been sent files of a later checkpoint, of which it may have the third copy. */
+    /** Whether it has been sent files of a later checkpoint, or ahead of the next, of which it may have the third copy. */
     boolean hasPartAfter(ShardId shard, CheckpointId checkpoint);
 
     /** While this is on, repairs leave most of this node's link to its clients and the log. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
+import dev.shunt.trace.RunStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,19 @@ class ThirdCopyTest {
 
         assertThat(rig.names(SPARE)).isNotEmpty().isSubsetOf(rig.names(A));
         assertThat(rig.node(SPARE).hasPartAfter(SHARD, before)).isTrue();
+    }
+
+    @Test
+    void aSpareIsInUseFromWhenAFileGoesAhead() {
+        checkpoint(SPARE, B);
+        assertThat(rig.node(SPARE).hasPartAfter(SHARD, rig.recorded)).isFalse();
+
+        try (RunStore runs = rig.state.runs()) {
+            Rig.build(runs, 20_000, 50_000);
+
+            eventually(() -> assertThat(rig.node(SPARE).hasPartAfter(SHARD, rig.recorded))
+                    .isTrue());
+        }
     }
 
     @Test

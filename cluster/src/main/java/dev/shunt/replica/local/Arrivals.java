@@ -6,6 +6,7 @@ import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.trace.files.RunFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import java.util.concurrent.CountDownLatch;
 
 /** The files that come to a replica from other nodes, until a manifest on its disk names them. Safe from any thread. */
 public final class Arrivals {
+    /** Twice the longest gap between checkpoints. */
+    private static final Duration NAMED_WITHIN = Duration.ofSeconds(10);
+
     private final ReplicaFiles files;
     private final Map<RunFile, CountDownLatch> downloads = new ConcurrentHashMap<>();
 
@@ -23,6 +27,7 @@ public final class Arrivals {
     private final Map<Manifest, Pin> expected = new HashMap<>();
 
     private final Map<RunFile, Pin> ahead = new HashMap<>();
+    private volatile long lastArrivalNanos;
 
     Arrivals(ReplicaFiles files) {
         this.files = files;
@@ -46,6 +51,7 @@ public final class Arrivals {
                 files.receive(file, source);
             }
         } finally {
+            lastArrivalNanos = System.nanoTime();
             downloads.remove(file);
             own.countDown();
         }
@@ -84,7 +90,14 @@ public final class Arrivals {
 
     /** Keeps a file that the leader sends before any checkpoint names it. */
     public synchronized void keepAhead(RunFile file) {
+        lastArrivalNanos = System.nanoTime();
         ahead.computeIfAbsent(file, _ -> files.pin(file.name()));
+    }
+
+    /** Whether files are coming ahead, or have come so lately that their checkpoint may follow. A spare is not told if it will not. */
+    synchronized boolean awaitsCheckpoint() {
+        return !ahead.isEmpty()
+                && (!downloads.isEmpty() || System.nanoTime() - lastArrivalNanos < NAMED_WITHIN.toNanos());
     }
 
     public synchronized void keepAheadOnly(Set<RunFile> upcoming) {

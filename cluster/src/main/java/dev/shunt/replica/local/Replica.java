@@ -43,6 +43,7 @@ public final class Replica {
     /** Null while there is no folder. */
     private volatile Arrivals arrivals;
 
+    private volatile CompletableFuture<Void> lastDiscard = CompletableFuture.completedFuture(null);
     private volatile boolean lagging;
 
     /** The last state that was led, which may be closed by now, or null. */
@@ -103,8 +104,9 @@ public final class Replica {
         return !holds(CheckpointId.ORIGIN);
     }
 
+    /** What comes during a discard goes into a new folder. */
     public CompletableFuture<Arrivals> arrivals() {
-        Arrivals open = arrivals;
+        Arrivals open = lastDiscard.isDone() ? arrivals : null;
         return open == null ? call(this::open) : CompletableFuture.completedFuture(open);
     }
 
@@ -132,7 +134,9 @@ public final class Replica {
 
     public boolean expectsAnyAfter(CheckpointId checkpoint) {
         Arrivals open = arrivals;
-        return open != null && open.expected().stream().anyMatch(manifest -> checkpoint.precedes(manifest.id()));
+        return open != null
+                && (open.awaitsCheckpoint()
+                        || open.expected().stream().anyMatch(manifest -> checkpoint.precedes(manifest.id())));
     }
 
     public CompletableFuture<Void> install(CheckpointId recorded) {
@@ -219,7 +223,7 @@ public final class Replica {
 
     public CompletableFuture<Void> discard() {
         discards.incrementAndGet();
-        return run(() -> {
+        lastDiscard = run(() -> {
             closeFolder();
             try {
                 if (Files.exists(folder)) {
@@ -231,6 +235,7 @@ public final class Replica {
                 }
             }
         });
+        return lastDiscard.copy();
     }
 
     public CompletableFuture<Void> close() {
