@@ -76,6 +76,20 @@ class HealthDuringABuildTest {
         assertThat(status().healthy()).isFalse();
     }
 
+    @Test
+    void afterGrowingItIsHealthyOnlyOnceTheNewNodeLeads() {
+        cluster.revive(victim);
+        rehearsal.await(cluster.operator.addNode("joiner:1", "host-9"));
+        for (int tries = 0; !status().healthy(); tries++) {
+            assertThat(tries).as("tenths of a second without health").isLessThan(600);
+            world.runFor(ofMillis(100));
+        }
+
+        assertThat(status().migration()).isPresent();
+        assertThat(cluster.state().generation().leaders())
+                .contains(cluster.nodes().getLast());
+    }
+
     private Status status() {
         return rehearsal.await(cluster.operator.status());
     }

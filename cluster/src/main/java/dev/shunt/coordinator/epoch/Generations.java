@@ -17,8 +17,10 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -44,9 +46,6 @@ public final class Generations {
     /** After that, reads wait rather than grow stale. */
     private static final Duration PREDECESSOR_SERVES_FOR = Duration.ofSeconds(2);
 
-    /** Leaders that wait for no longer a backfill than this are about to move, and so have not settled. */
-    private static final Duration BRIEF_BUILD = Duration.ofSeconds(3);
-
     private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
@@ -58,13 +57,13 @@ public final class Generations {
     private final LeadKeeper lead;
     private final FullDisks fullDisks;
     private final DeferredWrites deferred;
+    private final Set<NodeId> haveLed;
     private Optional<EpochDriver> running = Optional.empty();
     private final LostRows.Marks scanMarks = new LostRows.Marks();
 
     private boolean starting;
     private Duration handoverReviewedAt;
     private Duration evenAt;
-    private Duration notBuildingAt;
     private Duration predecessorServesUntil;
     private Optional<Generation> predecessor = Optional.empty();
 
@@ -79,7 +78,7 @@ public final class Generations {
         coldNodes = new ColdNodes(term, roster);
         handoverReviewedAt = term.loop().now();
         evenAt = term.loop().now();
-        notBuildingAt = term.loop().now();
+        haveLed = new HashSet<>(term.state().generation().leaders());
         predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
         fullDisks = new FullDisks(term, roster);
         deferred = new DeferredWrites(term);
@@ -113,12 +112,15 @@ public final class Generations {
         return disks.isAvoided(node);
     }
 
-    /** Whether no node is stopping, and the leaders are the best placed, or every replica is ready and they wait for a backfill to pause. */
+    /**
+     * Whether no node is stopping, and the leaders are the best placed. Those that wait for a backfill before they move back to a
+     * node count too, so that a rolling restart can go on. Those that a new node is to get do not.
+     */
     public boolean hasSettled() {
         return roster.stopping().isEmpty()
                 && running.filter(driver -> choice.approves(leadersOf(driver))
                                 || (!driver.isNotBuilding()
-                                        && term.loop().since(notBuildingAt).compareTo(BRIEF_BUILD) > 0
+                                        && haveLed.containsAll(term.shape().staying())
                                         && disks.isEmpty()
                                         && choice.allReplicasAreReady()))
                         .isPresent();
@@ -212,7 +214,6 @@ public final class Generations {
     }
 
     private void reviewHandover(EpochDriver driver) {
-        notBuildingAt = driver.isNotBuilding() ? term.loop().now() : notBuildingAt;
         Handover handover = driver.handover();
         if (!handover.isReady() && term.loop().since(handoverReviewedAt).compareTo(HANDOVER_REVIEW_INTERVAL) < 0) {
             return;
@@ -299,6 +300,7 @@ public final class Generations {
                 from.id().number(),
                 from.point().position());
         var driver = new EpochDriver(term, roster, workers, pace, failures, from, scanMarks);
+        haveLed.addAll(leaders);
         running = Optional.of(driver);
         workers.record(
                 new Step.StartGeneration(workers.generation(), from.id()),
