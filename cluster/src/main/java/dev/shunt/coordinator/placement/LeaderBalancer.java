@@ -24,8 +24,11 @@ public final class LeaderBalancer {
     /** An idle machine says little of what it could do, and holds nobody up. */
     private static final double LEAST_UTILIZATION = 0.25;
 
-    /** The coordinator also takes all writes. That is no reason to move leaders, but counts once they do move. */
-    private static final double LEFT_TO_A_COORDINATOR = 0.8;
+    /**
+     * The part of the whole cluster's work that falls to the coordinator, which takes all writes. That is no reason to move leaders, but
+     * counts once they do move.
+     */
+    private static final double COORDINATION = 0.006;
 
     private static final Duration CONFIRMATION = Duration.ofSeconds(10);
     private static final Duration LEAST_STAY = Duration.ofSeconds(60);
@@ -81,7 +84,8 @@ public final class LeaderBalancer {
                 && !gainsClearly(measured, even, candidates)) {
             return Optional.of(NodeSpeeds.ALIKE);
         }
-        NodeSpeeds available = measured.scaling(coordinator, LEFT_TO_A_COORDINATOR);
+        NodeSpeeds available = measured.scaling(
+                coordinator, 1 / (1 + COORDINATION * measured.relative().size()));
         return Optional.of(available)
                 .filter(_ ->
                         gainsClearly(measured, present, candidates) && gainsClearly(available, present, candidates));
