@@ -5,10 +5,13 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.bench.measure.DiskWatch;
 import dev.shunt.bench.measure.MachineWatch;
 import dev.shunt.bench.measure.Observer;
+import dev.shunt.bench.measure.ReaderCrowd;
+import dev.shunt.bench.measure.SingleReader;
 import dev.shunt.bench.measure.SwapReader;
 import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.bench.peer.ContentDigests;
 import dev.shunt.bench.peer.PeerDatabase;
+import dev.shunt.bench.peer.PostgresPeer;
 import dev.shunt.bench.peer.Recomputer;
 import dev.shunt.bench.report.Cost;
 import dev.shunt.bench.report.Report;
@@ -19,6 +22,7 @@ import dev.shunt.sql.GraphReader;
 import dev.shunt.workload.ColumnTotals;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Marks;
+import dev.shunt.workload.Reads;
 import dev.shunt.workload.Routines;
 import dev.shunt.workload.TableData;
 import dev.shunt.workload.Traffic;
@@ -51,7 +55,8 @@ public final class Benchmark {
             boolean fullRefresh,
             boolean loaded,
             boolean checkTotals,
-            boolean wholeReads) {}
+            boolean wholeReads,
+            ReaderCrowd.Size readers) {}
 
     private static final Duration PAUSE_AFTER_CHANGE = Duration.ofSeconds(1);
 
@@ -115,10 +120,12 @@ public final class Benchmark {
             MachineWatch.CpuSeconds cpuBefore;
             MachineWatch.CpuSeconds cpuAfter;
             List<Double> changeSeconds;
-            try (var writers = new Routines(this::connect)) {
+            try (var crowd = new Routines(this::connect);
+                    var writers = new Routines(this::connect)) {
                 progress.accept("Writing %,d changes a second.".formatted(settings.rate));
                 traffic.start(writers, observer::acknowledged);
                 observer.start(readers, workload.reads(), settings.seed);
+                observer.crowd().start(crowd, application().lookups(), settings.readers, settings.seed);
                 Thread.sleep(settings.settle);
                 cpuBefore = machine.cpu();
                 long start = System.nanoTime();
@@ -141,8 +148,44 @@ public final class Benchmark {
                     observer.phase(steady, settings.rate),
                     observer.phase(changing, settings.rate),
                     machine.usage(cpuBefore, cpuAfter, steady),
+                    readAsApplication(observer.crowd(), steady, changing),
                     observer.answers());
         }
+    }
+
+    private Optional<Report.Application> readAsApplication(ReaderCrowd crowd, TimeSpan steady, TimeSpan changing)
+            throws SQLException {
+        if (!hasReaders()) {
+            return Optional.empty();
+        }
+        progress.accept("Reading with one client.");
+        try (Connection connection = connect(0)) {
+            return Optional.of(new Report.Application(
+                    settings.readers.clients(),
+                    crowd.within(steady),
+                    crowd.within(changing),
+                    crowd.shareWithRows(),
+                    List.of(SingleReader.read("Shunt", connection, application(), settings.seed))));
+        }
+    }
+
+    private boolean hasReaders() {
+        return settings.readers.clients() > 0;
+    }
+
+    private Reads.Application application() {
+        return workload.reads().application();
+    }
+
+    private List<SourceFile> withIndexes(List<SourceFile> graph) {
+        return !hasReaders()
+                ? graph
+                : Stream.concat(
+                                graph.stream(),
+                                Stream.of(new SourceFile(
+                                        "application_indexes.sql",
+                                        String.join(";\n", application().indexes()))))
+                        .toList();
     }
 
     /** What the cluster holds after {@link #measure}. */
@@ -156,11 +199,22 @@ public final class Benchmark {
         progress.accept("Loading " + peer.name() + ", and timing its walks.");
         var recomputer = new Recomputer(peer, workload);
         Report timed = report.withPeer(recomputer.timeChanges());
-        if (toVerify.isEmpty()) {
+        boolean reads = hasReaders() && peer instanceof PostgresPeer;
+        if (toVerify.isEmpty() && !reads) {
             return timed;
         }
         progress.accept("Replaying the traffic in " + peer.name() + ", and comparing.");
         recomputer.catchUp(traffic);
+        if (reads) {
+            recomputer.index(Stream.concat(application().indexes().stream(), application().peerIndexes().stream())
+                    .toList());
+            try (Connection connection = peer.open(0)) {
+                timed = timed.withPeerReads(SingleReader.read(peer.name(), connection, application(), settings.seed));
+            }
+        }
+        if (toVerify.isEmpty()) {
+            return timed;
+        }
         ContentDigests actual = toVerify.get();
         return timed.withVerified(actual.digests().size(), actual.differencesFrom(ContentDigests.read(peer, workload)));
     }
@@ -234,7 +288,7 @@ public final class Benchmark {
         try (var admin = new AdminClient(url)) {
             long before = admin.status().liveVersion();
             disk.mark();
-            double seconds = launcher.apply(firstLoad.complete(graph), flags);
+            double seconds = launcher.apply(withIndexes(firstLoad.complete(graph)), flags);
             Optional<Long> growth = disk.growthSinceMark();
             if (admin.status().liveVersion() != before) {
                 costs.add(Cost.of(name, admin.history().migrations().getLast(), growth));

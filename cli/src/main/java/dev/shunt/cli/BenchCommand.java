@@ -3,6 +3,7 @@ package dev.shunt.cli;
 import dev.shunt.admin.Json;
 import dev.shunt.bench.Benchmark;
 import dev.shunt.bench.FirstLoad;
+import dev.shunt.bench.measure.ReaderCrowd;
 import dev.shunt.bench.peer.ContentDigests;
 import dev.shunt.bench.peer.DuckDbPeer;
 import dev.shunt.bench.peer.PeerDatabase;
@@ -79,6 +80,19 @@ final class BenchCommand implements Callable<Integer> {
             names = "--whole-reads",
             description = "After each swap, read all of each edited view, and not only 1,000 rows.")
     private boolean wholeReads;
+
+    // Times what an application reads. Off, as its indexes and clients take cores from the changes, whose times then
+    // cannot
+    // be compared with other runs'. Turn it on to size a cluster that serves reads. See
+    // journal/reads-for-applications.md.
+    @Option(
+            names = "--readers",
+            paramLabel = "CLIENTS",
+            description = "Add the workload's indexes, and look rows up with so many clients beside the traffic.")
+    private int readers;
+
+    @Option(names = "--read-rate", description = "Their lookups a second. With 0, as many as are answered.")
+    private int readRate;
 
     // Times the naive walk, to compare with. Off, as it is slower: change 11 wrote 29,368 rows rather than 291. Turn it
     // on to see what reuse saves, or to try estimates on longer changes. See journal/patches-and-roll-ups.md.
@@ -175,7 +189,8 @@ final class BenchCommand implements Callable<Integer> {
                 fullRefresh,
                 loaded,
                 checkTotals,
-                wholeReads);
+                wholeReads,
+                new ReaderCrowd.Size(readers, readRate));
         LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
         var benchmark = new Benchmark(
                 workload, settings, url == null ? layout.url() : url, Installation.launcher(), System.err::println);
@@ -207,6 +222,9 @@ final class BenchCommand implements Callable<Integer> {
         Workload workload = Workload.read(folder, rows, chosenSeed, Set.copyOf(skipped))
                 .startingAfter(made)
                 .firstChanges(changes == null ? Integer.MAX_VALUE : changes);
+        if (readers > 0 && workload.reads().application().lookups().isEmpty()) {
+            throw new IllegalArgumentException("--readers needs application.lookups in the workload's reads.json");
+        }
         // A change that needs a skipped one should fail now, and not after the load.
         var graphs = new GraphReader();
         workload.changes().forEach(change -> graphs.read(change.graph()));
@@ -216,6 +234,9 @@ final class BenchCommand implements Callable<Integer> {
     private void checkOptions() {
         if ((part != null || loaded) && (url == null || seed == null || (part != null && loaded))) {
             throw new IllegalArgumentException("--part and --loaded need --url and --seed, and exclude each other");
+        }
+        if (readers < 0 || readRate < 0 || (readRate > 0 && readers == 0)) {
+            throw new IllegalArgumentException("--readers and --read-rate take 0 or more, and a rate needs readers");
         }
         if (verify && postgres == null) {
             throw new IllegalArgumentException("--verify needs --postgres");

@@ -34,6 +34,8 @@ class BenchIT {
                     "--check-totals",
                     "--verify",
                     "--whole-reads",
+                    "--readers=3",
+                    "--read-rate=100",
                     "--postgres",
                     postgres,
                     "--chart",
@@ -59,6 +61,13 @@ class BenchIT {
             Report.Phase phase = report.changing();
             assertThat(List.of(phase.lag(), phase.acknowledgement(), phase.pointRead(), phase.rangeRead()))
                     .allMatch(latency -> latency.samples() > 0);
+            Report.Application reads = report.application().orElseThrow();
+            assertThat(reads.changing().perSecond()).isPositive();
+            assertThat(reads.shareWithRows()).isPositive();
+            assertThat(reads.singleReads())
+                    .flatExtracting(Report.SingleReads::reads)
+                    .extracting(Report.SingleRead::name)
+                    .containsExactly("cheapest", "notes", "cheapest", "notes");
             var svg = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(chart.toFile());
             assertThat(svg.getDocumentElement().getTextContent()).contains("02-large-orders", "PostgreSQL");
 

@@ -7,7 +7,6 @@ import dev.shunt.workload.Traffic;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,9 +21,14 @@ public final class Observer {
     private static final Duration LONGEST_LAG = Duration.ofMinutes(1);
 
     private final Findings findings = new Findings();
+    private final ReaderCrowd crowd = new ReaderCrowd(findings);
     private final WriteWatch writes = new WriteWatch(findings);
     private final Samples pointReads = new Samples();
     private final Samples rangeReads = new Samples();
+
+    public ReaderCrowd crowd() {
+        return crowd;
+    }
 
     public void acknowledged(Traffic.Commit commit) {
         writes.acknowledged(commit);
@@ -84,21 +88,18 @@ public final class Observer {
     private Routines.Task reader(List<Reads.Query> queries, SplittableRandom random, Samples samples) {
         return findings.tolerating(connection -> {
             Reads.Query query = queries.get(random.nextInt(queries.size()));
-            samples.add(read(connection, query.sql(), query.drawParameters(random)));
+            samples.add(read(connection, query, query.drawParameters(random)));
         });
     }
 
-    /** The driver keeps the statement prepared on the server, and has fetched every row when it returns. */
-    private static TimeSpan read(Connection connection, String sql, List<String> parameters) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            for (int i = 0; i < parameters.size(); i++) {
-                statement.setObject(i + 1, parameters.get(i), Types.OTHER);
-            }
+    /** The driver has fetched every row when it returns. */
+    static TimeSpan read(Connection connection, Reads.Query query, List<String> parameters) throws SQLException {
+        try (PreparedStatement statement = query.prepare(connection, parameters)) {
             long start = System.nanoTime();
             statement.execute();
             return TimeSpan.since(start);
         } catch (SQLException e) {
-            throw Findings.naming(sql, e);
+            throw Findings.naming(query.sql(), e);
         }
     }
 }

@@ -1,20 +1,23 @@
 package dev.shunt.bench.measure;
 
 import dev.shunt.bench.report.Report.Latency;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 
 /** Waits, each kept whole so that percentiles are exact. */
 final class Samples {
-    private final List<TimeSpan> waits = new ArrayList<>();
+    private final LongArrayList starts = new LongArrayList();
+    private final LongArrayList ends = new LongArrayList();
 
     synchronized void add(TimeSpan wait) {
-        waits.add(wait);
+        starts.add(wait.startNanos());
+        ends.add(wait.endNanos());
     }
 
     /** A wait counts wherever it began, however late it ended. */
     synchronized Latency within(TimeSpan window) {
-        double[] millis = waits.stream()
+        double[] millis = IntStream.range(0, starts.size())
+                .mapToObj(i -> new TimeSpan(starts.getLong(i), ends.getLong(i)))
                 .filter(wait -> window.contains(wait.startNanos()))
                 .mapToDouble(wait -> 1000 * wait.seconds())
                 .sorted()

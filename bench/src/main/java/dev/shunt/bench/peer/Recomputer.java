@@ -18,10 +18,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Has a peer compute a workload's views from its rows, one view at a time. */
 public final class Recomputer {
     private static final Pattern UP_TO_NAME = Pattern.compile("(?is)^.*?\\bCREATE\\s+MATERIALIZED\\s+VIEW\\s+");
+    private static final Pattern SPREAD = Pattern.compile("(?i)WITH\\s*\\(\\s*spread[^)]*\\)");
     private static final int LOADERS = 8;
 
     private final PeerDatabase peer;
@@ -64,6 +67,21 @@ public final class Recomputer {
             Graph last = read(workload.lastGraph());
             analyze(statement, last);
             recompute(statement, last.readableViews());
+        }
+    }
+
+    /** Readies PostgreSQL for reads: it builds the indexes, and vacuums so that they can answer alone. */
+    public void index(List<String> indexes) throws SQLException {
+        try (Connection connection = peer.open(0);
+                Statement statement = connection.createStatement()) {
+            for (String index : indexes) {
+                statement.execute(SPREAD.matcher(index).replaceFirst(""));
+            }
+            Graph last = read(workload.lastGraph());
+            statement.execute(Stream.concat(
+                            last.tables().stream().map(TableDefinition::name),
+                            last.readableViews().stream().map(ViewDefinition::name))
+                    .collect(Collectors.joining(", ", "VACUUM ANALYZE ", "")));
         }
     }
 

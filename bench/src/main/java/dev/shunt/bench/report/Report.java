@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param readsAfterSwap of each change
  * @param steady the traffic before the first change
  * @param changing the traffic from the first change until just after the last
+ * @param application present if the run had readers
  * @param usage known only for nodes that the run started
  */
 public record Report(
@@ -25,6 +27,7 @@ public record Report(
         Phase steady,
         Phase changing,
         Optional<Usage> usage,
+        Optional<Application> application,
         Answers answers) {
     public record Setup(String workload, long rows, int rate, int nodes, long seed) {}
 
@@ -74,6 +77,21 @@ public record Report(
             Latency pointRead,
             Latency rangeRead) {}
 
+    /**
+     * @param shareWithRows of the many clients' lookups
+     * @param singleReads Shunt's, and then a peer's
+     */
+    public record Application(
+            int clients, Lookups steady, Lookups changing, double shareWithRows, List<SingleReads> singleReads) {}
+
+    /** Each is timed from when it was sent. Clients that fall behind show in the rate. */
+    public record Lookups(double perSecond, Latency latency) {}
+
+    public record SingleReads(String system, List<SingleRead> reads) {}
+
+    /** @param digest of its first few answers */
+    public record SingleRead(String name, double medianMillis, int digest) {}
+
     public record Latency(int samples, double p50Millis, double p99Millis, double worstMillis) {}
 
     /** The cores are averages over the steady phase. Resident memory is that of the largest node. */
@@ -101,13 +119,41 @@ public record Report(
 
     public Report withPeer(Times peer) {
         List<Times> more = Stream.concat(times.stream(), Stream.of(peer)).toList();
-        return new Report(setup, load, changes, more, costs, readsAfterSwap, steady, changing, usage, answers);
+        return new Report(
+                setup, load, changes, more, costs, readsAfterSwap, steady, changing, usage, application, answers);
+    }
+
+    /** A read whose answers differ from the peer's is wrong. */
+    public Report withPeerReads(SingleReads peer) {
+        Application own = application.orElseThrow();
+        List<SingleRead> reads = own.singleReads.getFirst().reads;
+        var both = new Application(
+                own.clients, own.steady, own.changing, own.shareWithRows, List.of(own.singleReads.getFirst(), peer));
+        return new Report(
+                        setup,
+                        load,
+                        changes,
+                        times,
+                        costs,
+                        readsAfterSwap,
+                        steady,
+                        changing,
+                        usage,
+                        Optional.of(both),
+                        answers)
+                .withVerified(
+                        answers.tablesVerified,
+                        IntStream.range(0, reads.size())
+                                .filter(i -> reads.get(i).digest != peer.reads.get(i).digest)
+                                .mapToObj(i -> peer.system + " gives other rows for: " + reads.get(i).name)
+                                .toList());
     }
 
     public Report withVerified(int tables, List<String> differences) {
         List<String> wrong =
                 Stream.concat(answers.wrong.stream(), differences.stream()).toList();
         var verified = new Answers(answers.invariantsChecked, answers.failedReads, answers.readFailures, tables, wrong);
-        return new Report(setup, load, changes, times, costs, readsAfterSwap, steady, changing, usage, verified);
+        return new Report(
+                setup, load, changes, times, costs, readsAfterSwap, steady, changing, usage, application, verified);
     }
 }

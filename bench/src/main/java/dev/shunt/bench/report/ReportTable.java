@@ -35,6 +35,7 @@ public final class ReportTable {
         }
         table.costs();
         table.traffic();
+        report.application().ifPresent(table::application);
         report.usage().ifPresent(table::usage);
         table.answers();
         return table.text.toString().stripTrailing();
@@ -156,6 +157,24 @@ public final class ReportTable {
         trafficRow("  Acknowledgement", phase -> percentiles(phase.acknowledgement()));
         trafficRow("  Point read", phase -> percentiles(phase.pointRead()));
         trafficRow("  Range read", phase -> percentiles(phase.rangeRead()));
+    }
+
+    private void application(Report.Application reads) {
+        add("%nLookups by %,d clients, of which %.0f%% found rows%n", reads.clients(), 100 * reads.shareWithRows());
+        Function<Phase, Report.Lookups> during =
+                phase -> phase.equals(report.steady()) ? reads.steady() : reads.changing();
+        trafficRow("  A second", during.andThen(lookups -> format("%,.0f", lookups.perSecond())));
+        trafficRow("  Latency, ms", during.andThen(lookups -> percentiles(lookups.latency())));
+        add("%n" + LABEL, "One client, median ms");
+        reads.singleReads().forEach(system -> add("%12s", system.system()));
+        List<Report.SingleRead> own = reads.singleReads().getFirst().reads();
+        for (int i = 0; i < own.size(); i++) {
+            add("%n" + LABEL, own.get(i).name());
+            for (Report.SingleReads system : reads.singleReads()) {
+                add("%12.2f", system.reads().get(i).medianMillis());
+            }
+        }
+        add("%n");
     }
 
     private void trafficRow(String label, Function<Phase, String> cell) {
