@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Reaches whichever node probed this one last, which is the newest coordinator that it knows of. */
 final class CoordinatorLink {
@@ -78,14 +79,19 @@ final class CoordinatorLink {
     }
 
     <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience) {
-        return ask(endpoint, request, patience, () -> {});
+        return ask(() -> attempt(endpoint, request), patience, () -> {});
+    }
+
+    /** The same, for a caller that makes each {@linkplain #attempt try} itself. */
+    <R> R ask(Supplier<Optional<CompletableFuture<R>>> attempt) {
+        return ask(attempt, PATIENCE, () -> {});
     }
 
     /** For a request that changes something. Once a try has gone unanswered, no error shows that it took no effect. */
     <Q, R> R change(Endpoint<Q, R> endpoint, Q request, Duration patience) {
         var unanswered = new AtomicBoolean();
         try {
-            return ask(endpoint, request, patience, () -> unanswered.set(true));
+            return ask(() -> attempt(endpoint, request), patience, () -> unanswered.set(true));
         } catch (SqlException failure) {
             if (unanswered.get()) {
                 throw new SqlException(
@@ -95,13 +101,13 @@ final class CoordinatorLink {
         }
     }
 
-    private <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience, Runnable whenUnanswered) {
+    private <R> R ask(Supplier<Optional<CompletableFuture<R>>> attempt, Duration patience, Runnable whenUnanswered) {
         long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "no coordinator is in touch with " + transport.self()
                 + "; a majority of the log's nodes may be down or cut off";
         do {
             try {
-                Optional<CompletableFuture<R>> call = attempt(endpoint, request);
+                Optional<CompletableFuture<R>> call = attempt.get();
                 if (call.isPresent()) {
                     return call.get().get();
                 }

@@ -60,6 +60,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
+    private final SharedFrontier frontiers;
     private final KeyLookup keyLookup;
     private final LayoutCache layouts;
     private final WriteSender writes;
@@ -88,6 +89,7 @@ public final class Gateway implements Database, Worker.Readers {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
+        frontiers = new SharedFrontier(coordinator);
         keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), this::recentCatalog, shape);
         locks = new RemoteLocks(coordinator);
         layouts = new LayoutCache(coordinator);
@@ -309,7 +311,7 @@ public final class Gateway implements Database, Worker.Readers {
         Pins.Asking asking = pins.beginAsking();
         try {
             for (int tries = 1; ; tries++) {
-                Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
+                Frontier frontier = frontiers.find(request);
                 try {
                     LayoutCache.Version version = layouts.get(LayoutCache.Name.of(frontier.publication()));
                     return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
