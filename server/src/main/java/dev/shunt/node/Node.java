@@ -196,7 +196,13 @@ public final class Node {
         var logins = new Logins(usersOf(users, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
-        new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
+        new SqlServer(
+                        gateway,
+                        logins,
+                        settings.credentials(),
+                        sqlAddress,
+                        settings.maxConnections().orElseGet(SqlServer::defaultMaxConnections))
+                .start();
         LOG.info(
                 "{} serves SQL on {}:{}",
                 settings.self(),

@@ -30,11 +30,17 @@ public record NodeSettings(
         ClusterShape founding,
         List<Peer> peers,
         String listenAddress,
+        Optional<Integer> maxConnections,
         Optional<Credentials> credentials,
         boolean firstStart,
         boolean allowFirstPassword,
         boolean allowVouch) {
+    private static final int MOST_CONNECTIONS = 100_000;
+
     public NodeSettings {
+        if (maxConnections.filter(most -> most < 1 || most > MOST_CONNECTIONS).isPresent()) {
+            throw new IllegalArgumentException("--max-connections must be from 1 to " + MOST_CONNECTIONS);
+        }
         if (credentials.isEmpty() && !isLoopback(listenAddress)) {
             throw new IllegalArgumentException("listening on " + listenAddress
                     + " needs credentials: make them with `shunt credentials`, and pass --credentials");

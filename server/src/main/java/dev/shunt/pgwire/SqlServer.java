@@ -1,10 +1,12 @@
 package dev.shunt.pgwire;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.shunt.database.Database;
 import dev.shunt.security.Logins;
 import dev.shunt.security.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -18,7 +20,13 @@ import org.slf4j.LoggerFactory;
 /** Serves a database over the PostgreSQL wire protocol. */
 public final class SqlServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlServer.class);
-    private static final int MAX_CONNECTIONS = 500;
+    private static final int FEWEST_BY_DEFAULT = 500;
+    private static final int MOST_BY_DEFAULT = 5_000;
+    /** Its buffers, and the messages and statements that are too small to be counted. */
+    private static final long HEAP_PER_CONNECTION = 512 << 10;
+    /** As many again may be logging in, and half of the files are left to the rest of the node. */
+    private static final int FILES_PER_CONNECTION = 4;
+
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
     private static final Duration ACCEPT_BACKOFF = Duration.ofMillis(100);
 
@@ -27,24 +35,33 @@ public final class SqlServer implements AutoCloseable {
 
     private final Semaphore platformThreads = new Semaphore(MOST_PLATFORM_THREADS);
     private final InetSocketAddress address;
+    private final int maxConnections;
     private final Reception reception;
     private final OpenConnections roster;
     private ServerSocket listener;
 
     /** With credentials, clients must use TLS. Port 0 takes any free port. */
-    public SqlServer(Database database, Logins logins, Optional<Credentials> credentials, InetSocketAddress address) {
-        this(database, logins, credentials, address, MAX_CONNECTIONS);
-    }
-
-    SqlServer(
+    public SqlServer(
             Database database,
             Logins logins,
             Optional<Credentials> credentials,
             InetSocketAddress address,
             int maxConnections) {
         this.address = address;
+        this.maxConnections = maxConnections;
         this.roster = new OpenConnections(maxConnections);
         this.reception = new Reception(database, logins, credentials, roster);
+    }
+
+    /** As many as this process has the memory and the file descriptors for. */
+    public static int defaultMaxConnections() {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        return Math.clamp(
+                Math.min(Runtime.getRuntime().maxMemory() / HEAP_PER_CONNECTION, files / FILES_PER_CONNECTION),
+                FEWEST_BY_DEFAULT,
+                MOST_BY_DEFAULT);
     }
 
     /** Returns once the port is open. Throws {@link UncheckedIOException} if it cannot be had. */
@@ -52,7 +69,7 @@ public final class SqlServer implements AutoCloseable {
         try {
             listener = new ServerSocket();
             listener.setReuseAddress(true);
-            listener.bind(address, MAX_CONNECTIONS);
+            listener.bind(address, Math.max(maxConnections, FEWEST_BY_DEFAULT));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot listen on " + address, e);
         }

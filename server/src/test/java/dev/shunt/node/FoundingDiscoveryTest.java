@@ -152,6 +152,7 @@ class FoundingDiscoveryTest {
                 shape.peers(),
                 "127.0.0.1",
                 Optional.empty(),
+                Optional.empty(),
                 firstStart,
                 false,
                 false);

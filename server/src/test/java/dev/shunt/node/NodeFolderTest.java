@@ -140,6 +140,15 @@ class NodeFolderTest {
     private static NodeSettings settings(Path path, String hosts, int node, Optional<Credentials> credentials) {
         ClusterShape shape = Shapes.onHosts(hosts);
         return new NodeSettings(
-                path, new NodeId(node), shape, shape.peers(), "127.0.0.1", credentials, false, false, false);
+                path,
+                new NodeId(node),
+                shape,
+                shape.peers(),
+                "127.0.0.1",
+                Optional.empty(),
+                credentials,
+                false,
+                false,
+                false);
     }
 }

@@ -73,6 +73,13 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The address to listen on. Beyond loopback, --credentials are needed.")
     private String listen;
 
+    @Option(
+            names = "--max-connections",
+            paramLabel = "COUNT",
+            description =
+                    "How many SQL clients it takes. The default is 5000, or fewer with little memory or few file descriptors.")
+    private Optional<Integer> maxConnections = Optional.empty();
+
     // Encrypts every connection, and checks who makes it. Off, so that a trial on loopback needs no keys. TLS between
     // nodes costs about one CPU second for each GB; its cost to a cluster at full rate is not known. Turn it on beyond
     // loopback, or on a machine shared with people whom you do not trust. See journal/tls-provider.md and
@@ -132,6 +139,7 @@ public final class NodeCommand implements Callable<Integer> {
                         founding,
                         known,
                         listen,
+                        maxConnections,
                         credentials(),
                         firstStart,
                         allowFirstPassword,
