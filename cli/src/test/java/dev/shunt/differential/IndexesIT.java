@@ -8,7 +8,10 @@ import dev.shunt.testing.Postgres;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,11 +25,13 @@ class IndexesIT {
             """;
     private static final String VIEW = """
             CREATE OR REPLACE VIEW named AS SELECT s.id, name, amount, at < now() AS past
-            FROM sales s LEFT JOIN shops ON shops.id = shop WHERE amount > %d;
+            FROM sales s LEFT JOIN shops ON shops.id = shop WHERE amount > %1$d;
+            CREATE OR REPLACE VIEW plain AS SELECT id, shop, amount FROM sales WHERE amount > %1$d;
             """;
     private static final String INDEXES = """
             CREATE INDEX by_name ON named (name, amount DESC);
             CREATE INDEX by_shop ON sales (shop DESC) WHERE amount > 50;
+            CREATE INDEX ON plain (shop, amount);
             CREATE INDEX by_number ON notes ((body::int));
             """;
     private static final List<String> READS = List.of(
@@ -119,6 +124,22 @@ class IndexesIT {
         Postgres.execute(shunt, "FLUSH");
         for (String sql : READS) {
             read(shunt, sql, sql);
+        }
+        // The driver prepares it on the server at its fifth run, and it then outlives each step.
+        for (int least = 20; least < 28; least++) {
+            assertThat(firstIds(shunt, least)).isNotEmpty().isEqualTo(firstIds(postgres, least));
+        }
+    }
+
+    private static List<Integer> firstIds(Connection database, int leastAmount) throws SQLException {
+        try (PreparedStatement statement = database.prepareStatement(
+                "SELECT id FROM plain WHERE shop = 2 AND amount >= ? ORDER BY amount, id LIMIT 20")) {
+            statement.setInt(1, leastAmount);
+            var ids = new ArrayList<Integer>();
+            for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
+                ids.add(rows.getInt(1));
+            }
+            return ids;
         }
     }
 

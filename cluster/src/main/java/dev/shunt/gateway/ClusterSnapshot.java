@@ -138,23 +138,33 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        return open(flow, keyPrefix, Optional.empty(), this::store);
+        return open(flow, keyPrefix, Optional.empty(), encode(flow));
     }
 
     @Override
     public RowCursor scanAs(Store.Table wider, Flow flow, List<Object> keyPrefix) {
-        return open(flow, keyPrefix, Optional.empty(), _ -> wider);
+        return open(flow, keyPrefix, Optional.empty(), encodeAnew(flow, _ -> wider));
     }
 
     @Override
     public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
-        return Optional.of(open(flow, keyPrefix, Optional.of(work), this::store));
+        return Optional.of(open(flow, keyPrefix, Optional.of(work), encode(flow)));
     }
 
-    private RowCursor open(
-            Flow flow, List<Object> keyPrefix, Optional<ShardWork> work, Function<StoreId, Store> shapes) {
+    private EncodedFlow encode(Flow flow) {
+        return frontier.interim().isPresent() || !flow.source().stores().allMatch(version.stores()::containsKey)
+                ? encodeAnew(flow, this::store)
+                : version.flows().encode(flow, () -> frontier.storesReadBy(flow, this::store));
+    }
+
+    /** Twins and images belong to no version. */
+    private EncodedFlow encodeAnew(Flow flow, Function<StoreId, Store> shapes) {
+        return EncodedFlow.of(flow.over(frontier::readFrom), frontier.storesReadBy(flow, shapes));
+    }
+
+    private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work, EncodedFlow read) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
-        EncodedFlow read = EncodedFlow.of(flow.over(frontier::readFrom), frontier.storesReadBy(flow, shapes));
+
         boolean mayTakeLong = work.filter(asked -> mayTakeLong(flow, asked)).isPresent();
         long ticket = ThreadLocalRandom.current().nextLong();
 

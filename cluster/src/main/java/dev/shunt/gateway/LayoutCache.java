@@ -4,6 +4,7 @@ import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.EncodedFlow;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
@@ -33,7 +34,11 @@ final class LayoutCache {
         }
     }
 
-    record Version(Name name, Catalog catalog, Map<StoreId, Store> stores) {
+    record Version(Name name, Catalog catalog, Map<StoreId, Store> stores, EncodedFlow.FlowEncoder flows) {
+        Version(Name name, Catalog catalog, Map<StoreId, Store> stores) {
+            this(name, catalog, stores, new EncodedFlow.FlowEncoder());
+        }
+
         Version tablesOnly() {
             var relations = new LinkedHashMap<>(catalog.relations());
             relations.keySet().retainAll(catalog.tables().keySet());

@@ -1,9 +1,7 @@
 package dev.shunt.worker;
 
 import dev.shunt.dataflow.Source;
-import dev.shunt.dataflow.Store;
-import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.ScannedRows;
+import dev.shunt.engine.FlowReader;
 import dev.shunt.engine.changelog.ChangelogScan;
 import dev.shunt.engine.changelog.MergedChanges;
 import dev.shunt.engine.changelog.ShardChangelog;
@@ -58,7 +56,7 @@ final class ScanService {
     }
 
     void serve(Transport transport) {
-        transport.serve(
+        transport.serveDirectly(
                 ToWorker.OPEN_SCAN, (_, request) -> CompletableFuture.supplyAsync(() -> firstPage(request), threads));
         transport.serve(
                 ToWorker.OPEN_CHANGELOG,
@@ -108,7 +106,7 @@ final class ScanService {
 
     private Page firstPage(OpenScan request) {
         EpochState state = epochs.get(request.epoch());
-        EncodedFlow.FlowOverStores read = flows.decode(request.flow());
+        EncodedFlow.Decoded read = flows.decode(request.flow());
         return isBetterSideBySide(request, read.flow().source(), state)
                 ? Page.DECLINED
                 : page(request.epoch(), open(request, read, state));
@@ -128,17 +126,22 @@ final class ScanService {
         return rows > MOST_ROWS_IN_TURN || source instanceof Source.Joined;
     }
 
-    private ShardScan open(OpenScan request, EncodedFlow.FlowOverStores read, EpochState state) {
+    private ShardScan open(OpenScan request, EncodedFlow.Decoded read, EpochState state) {
         List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
-        Map<StoreId, Store> stores = read.stores().storesById();
-        var scanned = new ScannedRows();
+        // The outer cursor has the query compiled under the scan's supervisor.
         return new ShardScan(
                 request.ticket(),
-                scanned,
-                new ChainedCursor<>(
-                        request.shards(),
-                        shard -> ShardQuery.open(
-                                state.of(shard), shard, stores::get, read.flow(), keyPrefix, request.work(), scanned)));
+                scanned -> new ChainedCursor<>(List.of(read.flow()), flow -> {
+                    var query = new ShardQuery(
+                            read.compiled(),
+                            read.stores()::get,
+                            flow,
+                            keyPrefix,
+                            request.work(),
+                            scanned,
+                            FlowReader.ROWS_BEFORE_BATCHES);
+                    return new ChainedCursor<>(request.shards(), shard -> query.open(shard, state.of(shard)));
+                }));
     }
 
     private ToWorker.ChangelogHead headOf(ToWorker.ReadChangelog request) {
@@ -152,8 +155,7 @@ final class ScanService {
         EpochState state = epochs.get(request.epoch());
         return new ShardScan(
                 request.ticket(),
-                new ScannedRows(),
-                new MergedChanges(request.shards().stream()
+                _ -> new MergedChanges(request.shards().stream()
                         .map(shard -> new ChangelogScan(
                                 new ShardChangelog(state.of(shard), request.output()),
                                 shard,

@@ -8,6 +8,7 @@ import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Supervision;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /** One scan of this node's shards for a gateway. Its buffers and its large values count against the queries' memory. */
 final class ShardScan implements AutoCloseable {
@@ -25,17 +26,16 @@ final class ShardScan implements AutoCloseable {
     record Rows(byte[] bytes, int count, boolean last) {}
 
     private final long ticket;
-    private final ScannedRows scanned;
+    private final ScannedRows scanned = new ScannedRows(this::awaitTurn);
     private final RowCursor rows;
     private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn);
     private boolean hasTurn;
     private boolean counted;
 
-    /** Nothing may have been read from {@code rows} yet. */
-    ShardScan(long ticket, ScannedRows scanned, RowCursor rows) {
-        this.scanned = scanned;
+    /** {@code opener} must read no row yet. */
+    ShardScan(long ticket, Function<ScannedRows, RowCursor> opener) {
         this.ticket = ticket;
-        this.rows = rows;
+        this.rows = opener.apply(scanned);
     }
 
     long ticket() {

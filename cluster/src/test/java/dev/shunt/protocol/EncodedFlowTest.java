@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EncodedFlowTest {
-    private final EncodedFlow.FlowDecoder decoder = new EncodedFlow.FlowDecoder();
+    private final EncodedFlow.FlowDecoder decoder = new EncodedFlow.FlowDecoder(512 << 10);
 
     @Test
     void readsThatDifferInTheirFiltersShareTheRest() {

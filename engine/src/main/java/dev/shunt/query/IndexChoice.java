@@ -34,6 +34,22 @@ record IndexChoice(Snapshot snapshot, boolean usesIndexes) {
                 .map(plain -> !usesIndexes || plain.read().isByKey() ? plain : best(plain, relation, order));
     }
 
+    /** The fragment as it is read from this index, or from its own table or view. */
+    Optional<Fragment> fragmentFrom(String name, Relation relation) {
+        return Fragment.of(relation, snapshot)
+                .flatMap(plain -> plain.name().equals(name)
+                        ? Optional.of(plain)
+                        : fromIndex(name, plain, FlatSelection.of(relation)));
+    }
+
+    private Optional<Fragment> fromIndex(String name, Fragment plain, FlatSelection selection) {
+        Map<String, Catalog.Readable> relations = snapshot.catalog().relations();
+        return selection
+                .fromIndex(
+                        name, relations.get(name), relations.get(plain.name()).fields())
+                .flatMap(rewritten -> Fragment.of(rewritten, snapshot));
+    }
+
     private Fragment best(Fragment plain, Relation relation, List<SortKey> order) {
         List<String> indexes = snapshot.indexesOf(plain.name());
         if (indexes.isEmpty()) {
@@ -45,9 +61,7 @@ record IndexChoice(Snapshot snapshot, boolean usesIndexes) {
         Fit bestFit = Fit.of(plain, order, false);
         for (String name : indexes) {
             Catalog.Readable index = relations.get(name);
-            Optional<Fragment> candidate = selection
-                    .fromIndex(name, index, relations.get(plain.name()).fields())
-                    .flatMap(rewritten -> Fragment.of(rewritten, snapshot));
+            Optional<Fragment> candidate = fromIndex(name, plain, selection);
             if (candidate.isPresent()) {
                 Fit fit = Fit.of(
                         candidate.get(),

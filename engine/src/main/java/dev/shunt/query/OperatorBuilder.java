@@ -4,7 +4,6 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.rewrite.PushDownFilters;
-import dev.shunt.database.ShardWork;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.Cursors;
@@ -23,7 +22,6 @@ import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
@@ -44,7 +42,13 @@ final class OperatorBuilder {
     }
 
     static RowCursor build(Relation query, IndexChoice indexes, MemoryAllowance memory, Optional<Spill> spill) {
-        return new OperatorBuilder(part -> fromShards(part, indexes, memory, spill), memory, spill).build(query);
+        return new OperatorBuilder(
+                        relation -> ShardPart.of(relation, indexes)
+                                .map(part -> part.opener(memory, spill)
+                                        .apply(part.fragment().read())),
+                        memory,
+                        spill)
+                .build(query);
     }
 
     /** Builds steps whose one scan stands for some rows. */
@@ -74,25 +78,6 @@ final class OperatorBuilder {
     static long endOf(Relation.Sort sort) {
         long limit = sort.limit().orElse(Long.MAX_VALUE);
         return limit > Long.MAX_VALUE - sort.offset() ? Long.MAX_VALUE : limit + sort.offset();
-    }
-
-    private static Optional<RowCursor> fromShards(
-            Relation relation, IndexChoice indexes, MemoryAllowance memory, Optional<Spill> spill) {
-        return SplitQuery.of(relation, indexes)
-                .map(split -> {
-                    Supplier<RowCursor> whole =
-                            () -> over(reduced(split.fragment(), split.work(), memory), split.finish(), memory, spill);
-                    return split.guess()
-                            .map(guess -> guess.rows(reduced(split.fragment(), guess.work(), memory), whole, memory))
-                            .orElseGet(whole);
-                })
-                .or(() -> indexes.fragmentOf(relation, List.of())
-                        .map(fragment -> over(fragment.read(), fragment.steps(), memory, spill)));
-    }
-
-    /** Where the shards cannot do the work, it is done here, on rows that come in no order. */
-    private static RowCursor reduced(Fragment fragment, ShardWork work, MemoryAllowance memory) {
-        return fragment.read().reducedBy(work, rows -> partial(rows, work.steps(), 0, memory));
     }
 
     private RowCursor build(Relation relation) {

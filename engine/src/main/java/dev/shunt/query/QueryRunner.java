@@ -52,6 +52,11 @@ public final class QueryRunner {
         return OperatorBuilder.build(rewritten(query, parameters), indexesIn(snapshot), memory, spill);
     }
 
+    /** The same for a statement that may be run again. */
+    public RowCursor run(Relation query, List<Object> parameters, Snapshot snapshot, KeptPlan kept) {
+        return kept.run(query, parameters, snapshot, memory).orElseGet(() -> run(query, parameters, snapshot));
+    }
+
     /** How {@link #run} would go about it, as lines for people. */
     public List<String> explain(Relation query, List<Object> parameters, Snapshot snapshot) {
         return Explainer.explain(rewritten(query, parameters), indexesIn(snapshot));
@@ -62,7 +67,7 @@ public final class QueryRunner {
         return new IndexChoice(snapshot, spill.isEmpty());
     }
 
-    private static Relation rewritten(Relation query, List<Object> parameters) {
+    static Relation rewritten(Relation query, List<Object> parameters) {
         return PruneColumns.apply(withSortColumns(PushDownFilters.apply(BindParameters.apply(query, parameters))));
     }
 

@@ -6,7 +6,9 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.PreparedFlow;
 import dev.shunt.engine.ScannedRows;
+import dev.shunt.operator.StoreRows;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.scan.Referrals;
@@ -18,48 +20,63 @@ import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** The shards' side of a read: one shard's rows of a flow, and the work on them that the gateway has asked for. */
 public final class ShardQuery {
-    private ShardQuery() {}
+    private final PreparedFlow compiled;
+    private final FlowReader reader;
+    private final Function<StoreId, Store> stores;
+    private final List<Object> keyPrefix;
+    private final Optional<ShardWork> work;
+    private final Optional<ScanOrder> keys;
+    private final Optional<PositionRange> range;
+    private final Optional<Referrals> referrals;
 
-    public static RowCursor open(
-            StateReader state,
-            ShardId shard,
+    public ShardQuery(
+            PreparedFlow compiled,
             Function<StoreId, Store> stores,
             Flow flow,
             List<Object> keyPrefix,
             Optional<ShardWork> work,
-            ScannedRows scanned) {
-        MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
-        boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
-                .isPresent();
-        boolean stopsEarly =
-                work.filter(asked -> asked.order() != ShardWork.Order.ANY).isPresent();
-        LongConsumer meter = ShardQuery::meter;
-        var reader = new FlowReader(state, shard, stores, flow, meter).countingIn(scanned);
-        RowCursor rows = ScanOrder.of(flow, stores)
-                .map(keys -> {
-                    PositionRange range = keys.range(keyPrefix);
-                    return descending
-                            ? new ChainedCursor<>(
-                                    reader.descending(
-                                            range, keys.store().keyColumns().size()),
-                                    part -> Cursors.reversed(reader.read(part), memory))
-                            : reader.read(
-                                    stopsEarly && !keys.store().keyColumns().isEmpty() ? inShortSteps(range) : range);
-                })
-                .or(() -> Optional.of(flow)
-                        .filter(_ -> keyPrefix.isEmpty())
-                        .flatMap(all -> Referrals.of(all, stores))
-                        .flatMap(referrals -> referrals.onShard(
-                                (listed, prefix) -> new FlowReader(state, shard, stores, listed, meter).within(prefix),
-                                stores))
-                        .map(reader::withinAny))
-                .orElseGet(() -> reader.within(keyPrefix));
-        return work.map(asked -> OperatorBuilder.partial(rows, asked.steps(), asked.sortedKeys(), memory))
+            ScannedRows scanned,
+            int rowsBeforeBatches) {
+        this.compiled = compiled;
+        this.stores = stores;
+        this.keyPrefix = keyPrefix;
+        this.work = work;
+        reader = new FlowReader(compiled, flow, ShardQuery::meter, scanned, rowsBeforeBatches);
+        keys = ScanOrder.of(flow, stores);
+        range = keys.map(order -> order.range(keyPrefix));
+        referrals = keys.isEmpty() && keyPrefix.isEmpty() ? Referrals.of(flow, stores) : Optional.empty();
+    }
+
+    public RowCursor open(ShardId shard, StateReader state) {
+        StoreRows stored = compiled.rowsOn(shard, state);
+        RowCursor rows =
+                range.isPresent() ? inOrder(stored, range.get()) : reader.withinAny(stored, prefixesOn(shard, state));
+        return work.map(asked ->
+                        OperatorBuilder.partial(rows, asked.steps(), asked.sortedKeys(), MemoryAllowance.OF_PROCESS))
                 .orElse(rows);
+    }
+
+    private RowCursor inOrder(StoreRows stored, PositionRange all) {
+        int keyWidth = keys.orElseThrow().store().keyColumns().size();
+        return switch (work.map(ShardWork::order).orElse(ShardWork.Order.ANY)) {
+            case ANY -> reader.read(stored, all);
+            case ASCENDING -> reader.read(stored, keyWidth > 0 ? inShortSteps(all) : all);
+            case DESCENDING ->
+                new ChainedCursor<>(
+                        reader.descending(stored, all, keyWidth),
+                        part -> Cursors.reversed(reader.read(stored, part), MemoryAllowance.OF_PROCESS));
+        };
+    }
+
+    private List<List<Object>> prefixesOn(ShardId shard, StateReader state) {
+        return referrals
+                .flatMap(way -> way.onShard(
+                        (listed, prefix) -> FlowReader.within(prefix, state, shard, stores, listed, ShardQuery::meter),
+                        stores))
+                .orElse(List.of(keyPrefix));
     }
 
     /** Counts the bytes that a scan takes, or gives back if they are negative. */

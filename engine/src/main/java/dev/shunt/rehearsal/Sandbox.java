@@ -97,8 +97,8 @@ final class Sandbox implements AutoCloseable {
         }
         var rows = new ArrayList<Object[]>();
         for (Flow flow : readable.flows()) {
-            states.forEach((shard, state) -> rows.addAll(PlainEvaluation.rowsOf(
-                    new FlowReader(state, shard, stores::get, flow, lender()).within(List.of()))));
+            states.forEach((shard, state) -> rows.addAll(
+                    PlainEvaluation.rowsOf(FlowReader.within(List.of(), state, shard, stores::get, flow, lender()))));
         }
         return Optional.of(rows);
     }

@@ -10,6 +10,8 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.PreparedFlow;
 import dev.shunt.engine.ScannedRows;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -133,14 +135,15 @@ class IndexReadsTest {
         for (int shard = 0; shard < SHARDS; shard++) {
             rowsByShard.put(
                     shard,
-                    MemorySnapshot.text(ShardQuery.open(
-                                    states.get(shard),
-                                    new ShardId(shard),
-                                    stores::get,
-                                    all,
-                                    List.of(0L),
-                                    Optional.empty(),
-                                    new ScannedRows()))
+                    MemorySnapshot.text(new ShardQuery(
+                                            new PreparedFlow(all, stores::get),
+                                            stores::get,
+                                            all,
+                                            List.of(0L),
+                                            Optional.empty(),
+                                            new ScannedRows(),
+                                            FlowReader.ROWS_BEFORE_BATCHES)
+                                    .open(new ShardId(shard), states.get(shard)))
                             .size());
         }
         rowsByShard.values().removeIf(rows -> rows == 0);

@@ -95,6 +95,14 @@ class ShardWorkTest {
             SELECT * FROM daily ORDER BY total DESC, day LIMIT 10                               | after sorting
             SELECT shop, count(*), avg(amount), min(day), sum(id) FROM sales GROUP BY 1 ORDER BY 1 | partial aggregate
             SELECT count(*), sum(n) FROM (SELECT line % 9000, count(*) AS n FROM lines GROUP BY 1) g | partial aggregate
+            SELECT shop, day, count(shop), sum(amount) FILTER (WHERE id > 0) FROM sales GROUP BY 1, 2 ORDER BY 1, 2 | partial aggregate
+            SELECT sum(CASE WHEN id > 0 THEN 900000000000000000 END), sum(coalesce(shop, amount)), max(amount) FROM sales | partial aggregate
+            SELECT units, min(name), bool_and(line > 3), bool_or(line < 3) FROM lines GROUP BY 1 ORDER BY 1 | partial aggregate
+            SELECT DISTINCT name FROM lines WHERE units > 4 ORDER BY 1                          | partial aggregate
+            SELECT * FROM sales ORDER BY shop DESC, id LIMIT 400                                | after sorting
+            SELECT * FROM sales ORDER BY day NULLS FIRST, amount, id LIMIT 60                   | after sorting
+            SELECT * FROM lines ORDER BY upper(name) DESC, units, line LIMIT 7                  | after sorting
+            SELECT count(*) FROM lines WHERE length(repeat(name, 100 * units)) > 5000           | partial aggregate
             SELECT count(*), avg(units) FROM lines WHERE name = 'a' AND name = 'b'              | Aggregate
             """)
     void answersAreTheSameAndExplainSaysWhatIsDone(String sql, String explained) {

@@ -11,6 +11,8 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.PreparedFlow;
 import dev.shunt.engine.ScannedRows;
 import dev.shunt.query.ShardQuery;
 import dev.shunt.storage.StateSnapshot;
@@ -51,10 +53,19 @@ record RigSnapshot(
                         && store(id).indexOrder().isPresent()
                 ? store(id).shardsOf(keyPrefix, shards.size())
                 : IntStream.range(0, shards.size());
+        var source = new PreparedFlow(flow, stores::get);
         return new ChainedCursor<>(
                 asked.boxed().toList(),
-                shard -> ShardQuery.open(
-                        shards.get(shard), new ShardId(shard), stores::get, flow, keyPrefix, work, new ScannedRows()));
+                // Every other shard takes even its first rows by column, so that small tests try both ways.
+                shard -> new ShardQuery(
+                                source,
+                                stores::get,
+                                flow,
+                                keyPrefix,
+                                work,
+                                new ScannedRows(),
+                                shard % 2 * FlowReader.ROWS_BEFORE_BATCHES)
+                        .open(new ShardId(shard), shards.get(shard)));
     }
 
     @Override

@@ -111,7 +111,7 @@ final class DataStatements {
                 (query, snapshot) -> statement
                         .systemQuery()
                         .map(system -> system.perform(runner.run(query, parameters, snapshot), session))
-                        .orElseGet(() -> runner.run(query, parameters, snapshot)));
+                        .orElseGet(() -> runner.run(query, parameters, snapshot, statement.plan())));
     }
 
     /** For a query that is run again only while it {@code isAlone} in its transaction. One of the system's may act, and never is. */

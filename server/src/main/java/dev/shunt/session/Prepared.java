@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Typing;
+import dev.shunt.query.KeptPlan;
 import dev.shunt.session.access.Access;
 import dev.shunt.session.bind.Binder;
 import dev.shunt.session.syntax.Command;
@@ -40,6 +41,7 @@ public final class Prepared {
     /** Present for a query that needs the system tables: what is bound in its place, if it cannot be bound itself. */
     private final Optional<SystemQuery> systemQuery;
 
+    private final KeptPlan plan = new KeptPlan();
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
     private Typing boundIn;
@@ -130,6 +132,10 @@ public final class Prepared {
             case Command _ ->
                 text.script().substring(text.start(), text.start() + Math.min(text.length(), MOST_SHOWN_CHARACTERS));
         };
+    }
+
+    KeptPlan plan() {
+        return plan;
     }
 
     Command command() {

@@ -67,6 +67,46 @@ public final class Supervision {
         }
     }
 
+    /** Runs work that has no effects, and gives null as soon as its long values pass a small limit. They are counted nowhere else. */
+    public static <T> T callWithin(long mostBytes, Supplier<T> work) {
+        try {
+            return ScopedValue.where(CURRENT, new Limit(CURRENT.orElse(NOBODY), mostBytes))
+                    .call(work::get);
+        } catch (Limit.Passed _) {
+            return null;
+        }
+    }
+
+    private static final class Limit implements Supervisor {
+        private static final class Passed extends RuntimeException {
+            private static final long serialVersionUID = 1;
+        }
+
+        private final Supervisor outer;
+        private long bytesLeft;
+
+        Limit(Supervisor outer, long mostBytes) {
+            this.outer = outer;
+            bytesLeft = mostBytes;
+        }
+
+        @Override
+        public void check() {
+            outer.check();
+        }
+
+        @Override
+        public void reserve(long bytes) {
+            bytesLeft -= bytes;
+            if (bytesLeft < 0) {
+                throw new Passed();
+            }
+        }
+
+        @Override
+        public void release() {}
+    }
+
     /** For work that must not fail any more. It is not stopped, and what it needs must have been reserved before. */
     public static <T> T exempt(Supplier<T> work) {
         return call(NOBODY, work);

@@ -9,6 +9,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.expression.builtin.Casts;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
+import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class AggregateFunction {
 
     private final AggregateCall call;
     private final Condition filter;
+    private final Expression taken;
     private final Evaluator argument;
     private final Evaluator add;
     private final Evaluator divide;
@@ -41,13 +43,39 @@ final class AggregateFunction {
         Type type = Type.of(call.type().kind());
         this.exact = sums && type.equals(Type.DOUBLE);
         Expression total = new Column(0, type);
-        this.argument = Evaluator.strict(sums ? Calls.cast(call.argument(), type) : call.argument());
+        this.taken = sums ? Calls.cast(call.argument(), type) : call.argument();
+        this.argument = Evaluator.strict(taken);
         this.add = sums ? Evaluator.strict(Calls.of(Function.ADD, total, new Column(1, type))) : null;
         this.divide = sums ? Evaluator.strict(Calls.of(Function.DIVIDE, total, new Column(1, Type.BIGINT))) : null;
     }
 
     void accept(State state, Object[] row, MemoryAllowance.Account memory) {
-        Object value = filter.test(row) ? argument.evaluate(row) : null;
+        add(state, filter.test(row) ? argument.evaluate(row) : null, 1, memory);
+    }
+
+    /** What {@link #acceptAll} takes. */
+    List<Expression> filterAndArgument() {
+        return List.of(call.filter(), taken);
+    }
+
+    void acceptAll(
+            State[] states, int[] stateOfRow, Vector wanted, Vector values, int size, MemoryAllowance.Account memory) {
+        var rows = new GroupedRows(states.length, stateOfRow, wanted, values, size);
+        Object[] parts = call.distinct() ? null : rows.partials(call.kind());
+        if (parts == null) {
+            for (int row = 0; row < size; row++) {
+                add(states[stateOfRow[row]], wanted.isTrue(row) ? values.get(row) : null, 1, memory);
+            }
+        } else {
+            for (int group = 0; group < states.length; group++) {
+                add(states[group], parts[group], rows.countOf(group), memory);
+            }
+        }
+    }
+
+    /** The value stands for so many rows. */
+    private void add(State state, Object given, int rows, MemoryAllowance.Account memory) {
+        Object value = given;
         if (value == null || (call.distinct() && !isNew(state, value, memory))) {
             return;
         }
@@ -56,7 +84,8 @@ final class AggregateFunction {
             state.notFinite += Double.isFinite(real) ? 0 : real;
             value = Double.isFinite(real) ? new BigDecimal(real) : BigDecimal.ZERO;
         }
-        Object gathered = state.count++ == 0 ? value : combine(state.value, value);
+        Object gathered = state.count == 0 ? value : combine(state.value, value);
+        state.count += rows;
         memory.holdBytes(MemoryAllowance.sizeOfValue(gathered) - MemoryAllowance.sizeOfValue(state.value));
         state.value = gathered;
     }

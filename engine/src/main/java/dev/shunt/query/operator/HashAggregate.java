@@ -1,7 +1,14 @@
 package dev.shunt.query.operator;
 
 import dev.shunt.algebra.Relation;
+import dev.shunt.batch.Keys;
+import dev.shunt.engine.ScreenedRows;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +32,7 @@ public final class HashAggregate implements RowCursor {
     private final int mostGroups;
     private Iterator<Group> finished = Collections.emptyIterator();
     private boolean inputEnded;
+    private Map<List<Object>, Group> groups;
 
     public HashAggregate(Relation.Aggregate aggregate, RowCursor input, MemoryAllowance allowance) {
         this(aggregate, input, allowance, Integer.MAX_VALUE);
@@ -37,6 +45,10 @@ public final class HashAggregate implements RowCursor {
         this.keys = new RowFunction(aggregate.keys());
         this.functions = aggregate.calls().stream().map(AggregateFunction::new).toArray(AggregateFunction[]::new);
         this.memory = allowance.open("the groups of an aggregate");
+        if (input instanceof ScreenedRows rows
+                && aggregate.expressions().stream().noneMatch(Facts::canFail)) {
+            rows.screenWith(new Batches(aggregate));
+        }
     }
 
     /** One that holds few groups, and gives them up whenever it has too many. So a key may come several times. */
@@ -69,13 +81,12 @@ public final class HashAggregate implements RowCursor {
     }
 
     private Iterator<Group> gather() {
-        Map<List<Object>, Group> groups = new HashMap<>();
+        groups = new HashMap<>();
         if (global) {
             groups.put(List.of(), newGroup(new Object[0]));
         }
         for (Object[] row = input.next(); row != null; row = input.next()) {
-            Object[] key = keys.apply(row);
-            Group group = groups.computeIfAbsent(RowFunction.keyOf(key), _ -> newGroup(key));
+            Group group = groupOf(keys.apply(row));
             for (int i = 0; i < functions.length; i++) {
                 functions[i].accept(group.states()[i], row, memory);
             }
@@ -86,6 +97,55 @@ public final class HashAggregate implements RowCursor {
         inputEnded = true;
         input.close();
         return groups.values().iterator();
+    }
+
+    private Group groupOf(Object[] key) {
+        return groups.computeIfAbsent(RowFunction.keyOf(key), _ -> newGroup(key));
+    }
+
+    /** Adds whole batches to the groups, with one search for each of their distinct keys. */
+    private final class Batches implements ScreenedRows.Screen {
+        private final List<Expression> values;
+        private final int keyWidth;
+
+        Batches(Relation.Aggregate aggregate) {
+            keyWidth = aggregate.keys().size();
+            values = new ArrayList<>(aggregate.keys());
+            for (AggregateFunction function : functions) {
+                values.addAll(function.filterAndArgument());
+            }
+        }
+
+        @Override
+        public List<Expression> values() {
+            return values;
+        }
+
+        @Override
+        public int[] pass(Vector[] columns, int size) {
+            if (groups.size() >= mostGroups) {
+                return Vectors.newAscending(size);
+            }
+            Keys distinct = global ? null : Keys.of(Arrays.copyOf(columns, keyWidth), size);
+            var found = new Group[global ? 1 : distinct.size()];
+            for (int number = 0; number < found.length; number++) {
+                var key = new Object[keyWidth];
+                for (int column = 0; column < keyWidth; column++) {
+                    key[column] = columns[column].get(distinct.firstRows()[number]);
+                }
+                found[number] = groupOf(key);
+            }
+            int[] groupOfRow = global ? new int[size] : distinct.keyOfRow();
+            var states = new AggregateFunction.State[found.length];
+            for (int i = 0; i < functions.length; i++) {
+                for (int number = 0; number < found.length; number++) {
+                    states[number] = found[number].states()[i];
+                }
+                functions[i].acceptAll(
+                        states, groupOfRow, columns[keyWidth + 2 * i], columns[keyWidth + 2 * i + 1], size, memory);
+            }
+            return new int[0];
+        }
     }
 
     private Group newGroup(Object[] key) {

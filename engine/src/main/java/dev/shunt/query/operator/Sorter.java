@@ -1,9 +1,15 @@
 package dev.shunt.query.operator;
 
 import dev.shunt.algebra.SortKey;
+import dev.shunt.engine.ScreenedRows;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Values;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -19,6 +25,8 @@ public final class Sorter implements RowCursor {
     private final long wanted;
     private final MemoryAllowance.Account memory;
     private Iterator<Keyed> sorted;
+    /** Null until it has dropped a row. */
+    private Keyed worstKept;
 
     public Sorter(RowCursor input, List<SortKey> order, long wanted, MemoryAllowance allowance) {
         this.input = input;
@@ -26,6 +34,45 @@ public final class Sorter implements RowCursor {
         this.keys = new RowFunction(SortKey.values(order));
         this.wanted = wanted;
         this.memory = allowance.open("a sort");
+        if (input instanceof ScreenedRows rows
+                && !order.isEmpty()
+                && !Facts.canFail(order.getFirst().value())) {
+            rows.screenWith(new ByFirstKey());
+        }
+    }
+
+    /** Drops the rows of a batch whose first key alone shows that they come too late. */
+    private final class ByFirstKey implements ScreenedRows.Screen {
+        @Override
+        public List<Expression> values() {
+            return List.of(order.getFirst().value());
+        }
+
+        @Override
+        public int[] pass(Vector[] values, int size) {
+            if (worstKept == null) {
+                return Vectors.newAscending(size);
+            }
+            SortKey key = order.getFirst();
+            Object worst = worstKept.key()[0];
+            var rows = new int[size];
+            int count = 0;
+            if (values[0] instanceof Vector.Longs longs && longs.form() == LongForm.of(worst)) {
+                long bound = longs.form().toLong(worst);
+                for (int row = 0; row < size; row++) {
+                    long value = longs.values()[row];
+                    boolean inTime = key.descending() ? value >= bound : value <= bound;
+                    rows[count] = row;
+                    count += (longs.isNull(row) ? key.nullsFirst() : inTime) ? 1 : 0;
+                }
+            } else {
+                for (int row = 0; row < size; row++) {
+                    rows[count] = row;
+                    count += compare(values[0].get(row), worst, key) <= 0 ? 1 : 0;
+                }
+            }
+            return Arrays.copyOf(rows, count);
+        }
     }
 
     @Override
@@ -76,15 +123,7 @@ public final class Sorter implements RowCursor {
     /** Compares by the first {@code width} sort keys. */
     int compare(Keyed first, Keyed second, int width) {
         for (int i = 0; i < width; i++) {
-            Object left = first.key()[i];
-            Object right = second.key()[i];
-            SortKey key = order.get(i);
-            int comparison;
-            if (left == null || right == null) {
-                comparison = Boolean.compare(left == null, right == null) * (key.nullsFirst() ? -1 : 1);
-            } else {
-                comparison = key.descending() ? Values.compare(right, left) : Values.compare(left, right);
-            }
+            int comparison = compare(first.key()[i], second.key()[i], order.get(i));
             if (comparison != 0) {
                 return comparison;
             }
@@ -92,9 +131,16 @@ public final class Sorter implements RowCursor {
         return 0;
     }
 
+    private static int compare(Object left, Object right, SortKey key) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null) * (key.nullsFirst() ? -1 : 1);
+        }
+        return key.descending() ? Values.compare(right, left) : Values.compare(left, right);
+    }
+
     private List<Keyed> sort() {
         var rows = new ArrayList<Keyed>();
-        Keyed worstKept = null;
+
         for (Object[] row = input.next(); row != null; row = input.next()) {
             var keyed = new Keyed(keys.apply(row), row);
             if (worstKept != null && compare(keyed, worstKept, order.size()) >= 0) {

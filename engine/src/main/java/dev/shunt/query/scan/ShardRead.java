@@ -94,6 +94,23 @@ public final class ShardRead implements RowCursor {
                 .map(flow -> flow.rewrite(value -> dev.shunt.expression.Clock.at(time, value)));
     }
 
+    /** Whether {@link #of} would give the catalog's flows, but for the time: the table or view neither fails nor stands at an earlier point. */
+    public static boolean isAsListed(String name, Snapshot snapshot) {
+        List<StoreId> checks = snapshot.catalog().relations().get(name).checks();
+        return snapshot.freezeOf(name).isEmpty()
+                && snapshot.setAside(name).isEmpty()
+                && snapshot.failures().stream().noneMatch(failure -> checks.contains(failure.check()));
+    }
+
+    /** For the {@link #flows} of an earlier read of what {@link #isAsListed}, and does not use the time. */
+    public static ShardRead ofFlows(List<Flow> flows, Snapshot snapshot) {
+        return new ShardRead(snapshot, flows, List.of(), false);
+    }
+
+    public List<Flow> flows() {
+        return flows;
+    }
+
     /** The time of the snapshot's point. */
     public static Expression timeIn(String clock, Snapshot snapshot) {
         try (ShardRead row = of(clock, snapshot)) {
@@ -158,6 +175,10 @@ public final class ShardRead implements RowCursor {
     /** How many leading key columns the filter leaves only a few values of. */
     public int fixedColumns() {
         return flows.stream().mapToInt(this::fixedColumns).min().orElse(0);
+    }
+
+    public List<Integer> fixedColumnsByFlow() {
+        return flows.stream().map(this::fixedColumns).toList();
     }
 
     private int fixedColumns(Flow flow) {

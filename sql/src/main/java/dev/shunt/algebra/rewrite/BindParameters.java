@@ -14,7 +14,7 @@ public final class BindParameters {
     }
 
     /** What follows from parameters alone, as {@code $1::bigint + 1} does, becomes a constant too, so that a key can be looked up by it. */
-    private static Expression bind(Expression expression, List<Object> values) {
+    public static Expression bind(Expression expression, List<Object> values) {
         if (!(expression instanceof Expression.Call call)) {
             return Expressions.bindParameters(expression, values);
         }
