@@ -4,6 +4,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.pgwire.SqlServer;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
@@ -31,6 +32,9 @@ import org.postgresql.PGConnection;
 
 /** What a user who may only read can do to a node with little memory. */
 class HostileReadersIT {
+    /** Of a node with 1g. */
+    private static final long HEAP_BYTES = 480 << 20;
+
     private static final String ENDLESS = "SELECT count(*) FROM t WHERE md5(repeat(id::text, 1000000)) = 'x'";
 
     private static LocalCluster cluster;
@@ -169,7 +173,8 @@ class HostileReadersIT {
                             idle.add(cluster.connect(0));
                         }
                     })
-                    .hasMessageContaining("already has 500 connections");
+                    .hasMessageContaining(
+                            "already has " + SqlServer.defaultMaxConnections(HEAP_BYTES) + " connections");
 
             assertThat(cluster.status().healthy()).isTrue();
         } finally {

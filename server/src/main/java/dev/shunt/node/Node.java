@@ -201,7 +201,9 @@ public final class Node {
                         logins,
                         settings.credentials(),
                         sqlAddress,
-                        settings.maxConnections().orElseGet(SqlServer::defaultMaxConnections))
+                        settings.maxConnections()
+                                .orElse(SqlServer.defaultMaxConnections(
+                                        Runtime.getRuntime().maxMemory())))
                 .start();
         LOG.info(
                 "{} serves SQL on {}:{}",

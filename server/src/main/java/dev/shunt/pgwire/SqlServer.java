@@ -53,13 +53,13 @@ public final class SqlServer implements AutoCloseable {
         this.reception = new Reception(database, logins, credentials, roster);
     }
 
-    /** As many as this process has the memory and the file descriptors for. */
-    public static int defaultMaxConnections() {
+    /** As many as such a heap, and this process's file descriptors, have room for. */
+    public static int defaultMaxConnections(long heapBytes) {
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? system.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
         return Math.clamp(
-                Math.min(Runtime.getRuntime().maxMemory() / HEAP_PER_CONNECTION, files / FILES_PER_CONNECTION),
+                Math.min(heapBytes / HEAP_PER_CONNECTION, files / FILES_PER_CONNECTION),
                 FEWEST_BY_DEFAULT,
                 MOST_BY_DEFAULT);
     }
