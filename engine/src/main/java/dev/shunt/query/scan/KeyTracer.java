@@ -9,6 +9,8 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Normalizer;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
@@ -35,6 +37,9 @@ final class KeyTracer {
     /** Bounds the search, which branches at each join. */
     private static final int MAX_STEPS = 64;
 
+    private static final Set<Function> ON_THE_WAY_TO_A_KEY =
+            Set.of(Function.AND, Function.EQUAL, Function.IN, Function.CAST);
+
     private final Snapshot snapshot;
     private int steps;
 
@@ -54,6 +59,18 @@ final class KeyTracer {
             case Source.Unit _ -> Optional.of(direct);
             case Source.FedValues _ -> Optional.empty();
             case Source.Stored(StoreId id) when snapshot.store(id).indexOrder().isPresent() -> Optional.of(direct);
+            case Source.Stored(StoreId id)
+            when snapshot.store(id) instanceof Store.Ranking ranking ->
+                covering(direct, id)
+                        .or(() -> covering(
+                                KeyPrefixes.of(
+                                        new Flow(
+                                                flow.source(),
+                                                overPartition(flow.filter(), ranking),
+                                                List.of(),
+                                                Expression.ONE),
+                                        snapshot::store),
+                                id));
             case Source.Stored(StoreId id) ->
                 covering(direct, id)
                         .or(() -> trace(
@@ -76,6 +93,34 @@ final class KeyTracer {
                         .or(() ->
                                 traceSide(join.right(), join.left().columns().size(), flow.filter(), join.keyWidth()));
         };
+    }
+
+    /** A ranking's readers compute a formula anew, also one that it is partitioned by. This puts the stored result in its place. */
+    private static Expression overPartition(Expression value, Store.Ranking ranking) {
+        if (!(value instanceof Expression.Call call)) {
+            return value;
+        }
+        for (int column : ranking.keyColumns()) {
+            if (!ranking.inputs().isEmpty()
+                    && ranking.inputs().stream()
+                            .allMatch(
+                                    input -> isFedAs(call, column, input.flow().columns()))) {
+                return new Expression.Column(column, call.type());
+            }
+        }
+        return ON_THE_WAY_TO_A_KEY.contains(call.function())
+                ? new Expression.Call(
+                        call.function(),
+                        Expressions.each(call.arguments(), part -> overPartition(part, ranking)),
+                        call.type())
+                : call;
+    }
+
+    private static boolean isFedAs(Expression formula, int column, List<Expression> fed) {
+        return formula.type().kind() == fed.get(column).type().kind()
+                && Expressions.columns(formula).length() <= fed.size()
+                && Normalizer.normalize(Expressions.substitute(formula, fed))
+                        .equals(Normalizer.normalize(fed.get(column)));
     }
 
     private Optional<List<List<Object>>> covering(List<List<Object>> prefixes, StoreId store) {

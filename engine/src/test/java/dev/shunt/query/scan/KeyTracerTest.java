@@ -56,6 +56,9 @@ class KeyTracerTest {
             SELECT id, town, brand FROM sales JOIN shops USING (shop) LEFT JOIN items USING (item)          | true
             SELECT id FROM sales WHERE NOT EXISTS (SELECT 1 FROM shops WHERE shops.shop = sales.shop)       | true
             SELECT id, town FROM (SELECT id, shop, count(*) FROM sales GROUP BY id) s JOIN shops USING (shop) | true
+            SELECT shop * 2 + item AS id, rank() OVER (PARTITION BY item + 2 * shop ORDER BY id) FROM sales | true
+            SELECT id % 100 AS id, sum(item) OVER (PARTITION BY id % 100 ORDER BY id) FROM sales            | true
+            SELECT id % 100 AS id, rank() OVER (PARTITION BY id % 4 ORDER BY item) FROM sales               | false
             SELECT COALESCE(id, 7) AS id, town FROM shops LEFT JOIN sales USING (shop)                      | false
             SELECT id % 100 AS id, town FROM sales JOIN shops USING (shop)                                  | false
             """)
