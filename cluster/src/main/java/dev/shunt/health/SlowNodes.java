@@ -32,7 +32,7 @@ public final class SlowNodes {
     /** When all nodes get busy at once, their canaries show it up to this far apart. */
     private static final Duration CONFIRMATION = Duration.ofMillis(500);
 
-    /** A virtual machine's neighbours take its processors in bursts, which cost less than moving its shards twice. */
+    /** Neighbours take a virtual machine's processors, and backfills its disk, in bursts that cost less than moving its shards twice. */
     private static final Duration CONFIRMATION_IF_MILD = Duration.ofSeconds(5);
 
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
@@ -52,7 +52,7 @@ public final class SlowNodes {
         Duration askedAt = Duration.ZERO;
         Duration slowSince = Duration.ZERO;
         Duration probation = FIRST_PROBATION;
-        boolean mild;
+        boolean canHandOver;
 
         /** Gives the highest of the recent readings. */
         Latencies peakWith(Reading latest) {
@@ -78,9 +78,9 @@ public final class SlowNodes {
         return histories.containsKey(node) && histories.get(node).suspectSince.isPresent();
     }
 
-    /** Whether a slow node's processor is within twice the mark, so that it can still hand over its shards. */
-    public boolean isMild(NodeId node) {
-        return slow.containsKey(node) && histories.get(node).mild;
+    /** Whether a slow node is still quick enough to save its shards for their next leaders. */
+    public boolean canHandOver(NodeId node) {
+        return slow.containsKey(node) && histories.get(node).canHandOver;
     }
 
     /** Whether a report could change a verdict, and so is worth a {@link #review} at once. */
@@ -122,7 +122,7 @@ public final class SlowNodes {
         });
         for (NodeId node : up.keySet()) {
             if (slow.containsKey(node)) {
-                histories.get(node).mild = isMild(slow.get(node), up.get(node), others(node, up));
+                histories.get(node).canHandOver = canHandOver(slow.get(node), up.get(node), others(node, up));
                 reviewSlow(node, firstOver(0.5, up.get(node), others(node, up)).isEmpty(), up.keySet(), now);
             } else {
                 reviewWell(node, up.get(node), peaks, now);
@@ -135,8 +135,10 @@ public final class SlowNodes {
         History history = histories.get(node);
         Optional<Resource> worst = firstOver(1, own, others);
         history.suspectSince = worst.map(_ -> history.suspectSince.orElse(now));
-        history.mild = worst.filter(resource -> isMild(resource, own, others)).isPresent();
-        Duration confirmation = history.mild ? CONFIRMATION_IF_MILD : CONFIRMATION;
+        history.canHandOver =
+                worst.filter(resource -> canHandOver(resource, own, others)).isPresent();
+        boolean mild = worst.filter(resource -> isMild(resource, own, others)).isPresent();
+        Duration confirmation = mild ? CONFIRMATION_IF_MILD : CONFIRMATION;
         // Older reports may be from before the others got busy too.
         long confirmations = peaks.keySet().stream()
                 .filter(other -> !other.equals(node)
@@ -183,7 +185,15 @@ public final class SlowNodes {
     }
 
     private static boolean isMild(Resource resource, Latencies own, List<Latencies> others) {
-        return resource == Resource.PROCESSOR && firstOver(2, own, others).isEmpty();
+        return resource != Resource.NETWORK && firstOver(2, own, others).isEmpty();
+    }
+
+    /** No epoch waits for a flush, and a node that counts as slow is spared two thirds of its writes, so a disk is allowed more. */
+    private static boolean canHandOver(Resource resource, Latencies own, List<Latencies> others) {
+        return isMild(resource, own, others)
+                || (resource == Resource.DISK
+                        && firstOver(2, own, others).equals(Optional.of(resource))
+                        && firstOver(5, own, others).isEmpty());
     }
 
     /** The first resource whose canary takes this node longer than {@code share} of what counts as slow. */

@@ -29,9 +29,21 @@ class SlowNodesTest {
         report(1, usual, usual, usual);
         assertThat(nodes.all()).isEmpty();
         report(6, millis(90, 2, 2), usual, usual);
-        assertThat(nodes.isMild(FIRST)).isTrue();
+        assertThat(nodes.canHandOver(FIRST)).isTrue();
         report(1, millis(300, 2, 2), usual, usual);
-        assertThat(nodes.isMild(FIRST)).isFalse();
+        assertThat(nodes.canHandOver(FIRST)).isFalse();
+    }
+
+    /** The figures are from two large builds with no fault. */
+    @Test
+    void aDiskThatABackfillKeepsBusyIsGivenTimeAndThenHandsOver() {
+        flushesTake(4, 206, 8, 8);
+        flushesTake(1, 8, 8, 8);
+        assertThat(nodes.all()).isEmpty();
+        flushesTake(1, 500, 4, 4);
+        assertThat(nodes.canHandOver(FIRST)).isTrue();
+        flushesTake(0.1, 1_100, 4, 4);
+        assertThat(nodes.canHandOver(FIRST)).isFalse();
     }
 
     @Test
@@ -69,7 +81,7 @@ class SlowNodesTest {
 
     @Test
     void oneThatHoversAtTheMarkStaysSlow() {
-        flushesTake(1, 210, 1, 1);
+        flushesTake(6, 210, 1, 1);
         flushesTake(600, 190, 1, 1);
         assertThat(nodes.all()).containsOnlyKeys(FIRST);
     }

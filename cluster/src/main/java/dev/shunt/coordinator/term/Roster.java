@@ -201,7 +201,7 @@ public final class Roster {
 
     /** Whether the node is so slow, or has been slow for so long, that nobody should wait for it to hand over its shards. */
     public boolean isTooSlowToHandOver(NodeId node) {
-        return isSlow(node) && (!slow.isMild(node) || slowFor(node).compareTo(PATIENCE_WITH_A_HANDOVER) > 0);
+        return isSlow(node) && (!slow.canHandOver(node) || slowFor(node).compareTo(PATIENCE_WITH_A_HANDOVER) > 0);
     }
 
     public Optional<Resource> slowIn(NodeId node) {
