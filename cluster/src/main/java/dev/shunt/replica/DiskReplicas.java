@@ -1,5 +1,6 @@
 package dev.shunt.replica;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.batch.Sizes;
 import dev.shunt.loop.Urgency;
 import dev.shunt.replica.files.Disk;
@@ -17,9 +18,11 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -113,6 +116,19 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 scrubber.retry();
             }
         });
+    }
+
+    /** Reads as much of the replicas as fits into the memory that is free. It blocks, and returns how many bytes that was. */
+    public long warmCache(Duration longest) {
+        var sizes = new HashMap<Path, Long>();
+        for (Replica replica : replicas.values()) {
+            replica.files()
+                    .ifPresent(files ->
+                            files.namedFiles().forEach(file -> sizes.put(replica.pathOf(file.name()), file.bytes())));
+        }
+        long free =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize();
+        return new CacheWarmer(free, longest).read(sizes);
     }
 
     Scrubber scrubber(BooleanSupplier replicated) {

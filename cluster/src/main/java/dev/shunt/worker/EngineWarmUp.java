@@ -4,35 +4,52 @@ import dev.shunt.codec.Codec;
 import dev.shunt.loop.Urgency;
 import dev.shunt.rehearsal.EngineExercise;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the exercise on a thread of its own. However that ends, the node is then as warm as it will get. */
+/** Runs the exercise on one thread, and reads the replicas' files on another. However those end, the node is then as warm as it will get. */
 public final class EngineWarmUp implements ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(EngineWarmUp.class);
 
-    private final FutureTask<Void> task = new FutureTask<>(this::run, null);
+    /** The coordinator waits for ten seconds. */
+    private static final Duration LONGEST_READING = Duration.ofSeconds(9);
+
+    private final List<FutureTask<Void>> tasks;
 
     /** Null until it has begun. */
     private byte[] exercise;
 
+    /** {@code warmCache} is given how long it may take, and returns the bytes that it read. */
+    public EngineWarmUp(ToLongFunction<Duration> warmCache) {
+        tasks = List.of(
+                new FutureTask<>(this::run, null),
+                new FutureTask<>(
+                        () -> LOG.info(
+                                "read {} MB of replicas into memory", warmCache.applyAsLong(LONGEST_READING) >> 20),
+                        null));
+    }
+
     @Override
     public boolean isOver() {
-        return task.isDone();
+        return tasks.stream().allMatch(FutureTask::isDone);
     }
 
     @Override
     public void warmUp(byte[] offered) {
         if (exercise == null) {
             exercise = offered;
-            Urgency.BULK.daemons("engine-warm-up-").newThread(task).start();
+            ThreadFactory threads = Urgency.BULK.daemons("engine-warm-up-");
+            tasks.forEach(task -> threads.newThread(task).start());
         }
     }
 
     @Override
     public void end() {
-        task.cancel(true);
+        tasks.forEach(task -> task.cancel(true));
     }
 
     private void run() {
@@ -46,7 +63,7 @@ public final class EngineWarmUp implements ColdStart {
         } catch (RuntimeException failure) {
             LOG.info(
                     "the warm-up ended early: {}",
-                    task.isCancelled() ? "this node leads shards now" : failure.toString());
+                    tasks.getFirst().isCancelled() ? "this node leads shards now" : failure.toString());
         }
     }
 }

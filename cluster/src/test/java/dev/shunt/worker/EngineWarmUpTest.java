@@ -43,7 +43,7 @@ class EngineWarmUpTest {
     @Test
     void itIsOverHoweverTheExerciseEnds() throws InterruptedException {
         for (byte[] exercise : List.of(sent, new byte[0])) {
-            var warmUp = new EngineWarmUp();
+            var warmUp = new EngineWarmUp(_ -> 0);
             assertThat(warmUp.isOver()).isFalse();
             warmUp.warmUp(exercise);
             while (!warmUp.isOver()) {
@@ -54,7 +54,7 @@ class EngineWarmUpTest {
 
     @Test
     void andOnceTheNodeLeads() {
-        var warmUp = new EngineWarmUp();
+        var warmUp = new EngineWarmUp(_ -> 0);
         warmUp.end();
         assertThat(warmUp.isOver()).isTrue();
     }

@@ -142,7 +142,7 @@ public final class Node {
                 loadFiles,
                 gateway,
                 canaries,
-                new EngineWarmUp());
+                new EngineWarmUp(replicas::warmCache));
         worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
