@@ -84,7 +84,6 @@ The first fix refused to create such a table. A tester of that fix found two mor
 
 **Cost.** A table at that limit takes new columns only without a default, which can be set afterwards for new rows. One that an earlier build let grow past 65 MiB is not mended.
 
-## What is left
-It was tried on a real node of 1 GB, and has a test that is expected to fail. No fix was tried.
-- **A plan of 40,000 tables** was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searches all tables for each of them.
-  `OfflinePlanTest.showingAPlanLooksAtEachTableOnlyAFewTimes`.
+## Showing a large plan
+A plan of 40,000 tables was not shown in 100 s. The coordinator had answered within 22 s, and `PlanDigest` then searched all tables for each of them. It now keeps them by name.
+`OfflinePlanTest.showingAPlanLooksAtEachTableOnlyAFewTimes` fails without that.

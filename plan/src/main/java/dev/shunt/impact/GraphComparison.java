@@ -13,6 +13,8 @@ import dev.shunt.impact.Outline.Entry;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.explain.Classifier;
+import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.sql.GraphReader;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,8 +43,10 @@ public final class GraphComparison {
     private GraphComparison(GraphVersion live, GraphVersion next) {
         this.live = live.catalog();
         this.next = next.catalog();
-        before = new Outline(live);
-        after = new Outline(next);
+        var reader = new GraphReader();
+        var normalizer = new GraphNormalizer();
+        before = new Outline(live, reader, normalizer);
+        after = new Outline(next, reader, normalizer);
     }
 
     public static Impact of(GraphVersion live, Plan plan) {

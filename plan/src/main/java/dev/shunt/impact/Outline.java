@@ -32,11 +32,16 @@ public final class Outline {
     private final Map<String, WrittenDefinition> written = new HashMap<>();
 
     public Outline(GraphVersion version) {
+        this(version, new GraphReader(), new GraphNormalizer());
+    }
+
+    /** What the reader and the normalizer remember of another version is not worked out again. */
+    Outline(GraphVersion version, GraphReader reader, GraphNormalizer normalizer) {
         this.version = version.number();
         WrittenDefinition.allIn(version.sources()).forEach(each -> written.put(each.name(), each));
-        Graph graph = new GraphReader().read(version.sources());
+        Graph graph = reader.read(version.sources());
         graph.tables().forEach(this::add);
-        new GraphNormalizer()
+        normalizer
                 .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false), Set.of())
                 .forEach(this::add);
     }

@@ -12,6 +12,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
+import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,12 @@ final class OfflinePlanner {
     private final Planner planner = new Planner();
     private GraphVersion live = GraphVersion.EMPTY;
     private int firstFreeNumber = 1;
+    private final int leftOut;
+
+    /** @param leftOut how many untouched views it will not be shown */
+    OfflinePlanner(int leftOut) {
+        this.leftOut = leftOut;
+    }
 
     /** Gives what is wrong with the definitions, if anything. */
     Optional<Problem> assumeLive(List<SourceFile> sources) {
@@ -35,6 +42,16 @@ final class OfflinePlanner {
         }
     }
 
+    /** Binds the definitions without planning them. */
+    static Optional<Problem> mistakeIn(List<SourceFile> sources) {
+        try {
+            new GraphReader().read(sources);
+            return Optional.empty();
+        } catch (SqlException failure) {
+            return Optional.of(problemOf(failure));
+        }
+    }
+
     Explanation explain(PlanRequest request) {
         try {
             Plan plan = planner.plan(live, request.sources(), request.options(), firstFreeNumber);
@@ -43,7 +60,7 @@ final class OfflinePlanner {
                             Optional.empty(),
                             live.number(),
                             plan.tables(),
-                            plan.untouchedOf(live),
+                            plan.untouchedOf(live) + leftOut,
                             0,
                             Optional.empty(),
                             Notices.NONE,

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -126,16 +127,23 @@ public final class PlanCommand implements Callable<Integer> {
     private int planFrom(Path oldGraph) throws IOException {
         GraphInput old = GraphInput.read(oldGraph, List::of);
         GraphInput desired = GraphInput.read(graph, old::sources);
-        var offline = new OfflinePlanner();
-        Optional<Problem> problem = offline.assumeLive(old.sources());
+        EditedPart part = EditedPart.of(old.sources(), desired.sources());
+        CompletableFuture<Optional<Problem>> elsewhere = CompletableFuture.supplyAsync(
+                () -> part.leftOut() == 0 ? Optional.empty() : OfflinePlanner.mistakeIn(desired.sources()));
+        var offline = new OfflinePlanner(part.leftOut());
+        Optional<Problem> problem = offline.assumeLive(part.old());
         if (problem.isPresent()) {
             return fail(problem.get(), old);
         }
         Explanation plan = offline.explain(flags.request(
-                desired.sources(),
+                part.desired(),
                 Optional.empty(),
                 ShuntToml.beside(desired.folder()).budget()));
-        return plan.plan().problem().map(refusal -> fail(refusal, desired)).orElseGet(() -> show(plan));
+        return elsewhere
+                .join()
+                .or(plan.plan()::problem)
+                .map(refusal -> fail(refusal, desired))
+                .orElseGet(() -> show(plan));
     }
 
     private int show(Explanation plan) {

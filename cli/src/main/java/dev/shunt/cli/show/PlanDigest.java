@@ -10,7 +10,9 @@ import dev.shunt.change.TableChange;
 import dev.shunt.change.TableChange.Action;
 import dev.shunt.change.Units;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,11 +26,20 @@ final class PlanDigest {
     private final PlanReply plan;
     private final Impact impact;
     private final List<PlanItem> items;
+    private final long created;
 
     PlanDigest(Explanation explanation) {
         plan = explanation.plan();
         impact = explanation.impact().orElseThrow();
-        items = plan.tables().stream().map(this::item).toList();
+        var effects = new HashMap<String, Impact.Effect>();
+        impact.effects().forEach(effect -> effects.put(effect.name(), effect));
+        var costs = new HashMap<String, Estimate.Table>();
+        plan.estimate().ifPresent(estimate -> estimate.tables().forEach(table -> costs.put(table.name(), table)));
+        items = plan.tables().stream()
+                .map(change ->
+                        new PlanItem(change, effects.get(change.name()), Optional.ofNullable(costs.get(change.name()))))
+                .toList();
+        created = items.stream().filter(item -> item.action() == Action.CREATE).count();
     }
 
     boolean isEmpty() {
@@ -46,12 +57,7 @@ final class PlanDigest {
     boolean showsSqlOf(PlanItem item) {
         return switch (item.action()) {
             case ALTER -> !item.diff().isEmpty();
-            case CREATE ->
-                !item.diff().isEmpty()
-                        && items.stream()
-                                        .filter(each -> each.action() == Action.CREATE)
-                                        .count()
-                                <= MOST_NEW_DEFINITIONS_SHOWN;
+            case CREATE -> !item.diff().isEmpty() && created <= MOST_NEW_DEFINITIONS_SHOWN;
             case DROP, DOWNSTREAM -> false;
         };
     }
@@ -133,14 +139,5 @@ final class PlanDigest {
             case REBUILD -> "rebuilt";
             case GREEN -> "built anew (green)";
         };
-    }
-
-    private PlanItem item(TableChange change) {
-        return new PlanItem(
-                change,
-                impact.on(change.name()),
-                plan.estimate().map(Estimate::tables).orElse(List.of()).stream()
-                        .filter(table -> table.name().equals(change.name()))
-                        .findFirst());
     }
 }

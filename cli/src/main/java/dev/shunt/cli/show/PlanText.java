@@ -38,7 +38,8 @@ public final class PlanText {
             lines.addAll(digest.notices());
             return String.join("\n", lines);
         }
-        digest.edited().forEach(this::edit);
+        int nameWidth = widthOf(digest.edited(), PlanItem::name);
+        digest.edited().forEach(item -> edit(item, nameWidth));
         endParagraph();
         followers(digest.indirect());
         lines.add(palette.bold("Plan: " + digest.summary()));
@@ -47,9 +48,9 @@ public final class PlanText {
         return String.join("\n", lines);
     }
 
-    private void edit(PlanItem item) {
+    private void edit(PlanItem item, int nameWidth) {
         if (!digest.showsSqlOf(item)) {
-            lines.add(name(item, widthOf(digest.edited(), PlanItem::name)) + "  " + changeClass(item) + "  "
+            lines.add(name(item, nameWidth) + "  " + changeClass(item) + "  "
                     + item.cost().orElse(item.reason()));
             return;
         }

@@ -16,15 +16,19 @@ import dev.shunt.cli.show.PlanMarkdown;
 import dev.shunt.cli.show.PlanText;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Plans without a cluster, and what is said of them. */
 class OfflinePlanTest {
@@ -56,10 +60,6 @@ class OfflinePlanTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Showing a plan searches all its tables for each of them, which takes minutes for tens of thousands",
-            withExceptions = AssertionError.class)
     void showingAPlanLooksAtEachTableOnlyAFewTimes() {
         int tables = 300;
         Explanation plan = plan(IntStream.range(0, tables)
@@ -84,6 +84,37 @@ class OfflinePlanTest {
         var _ = PlanText.of(new Explanation(plan.plan(), Optional.of(impact), plan.expectation()), Palette.PLAIN);
 
         assertThat(looks).hasValueLessThan(10L * tables);
+    }
+
+    @Test
+    void aLargeGraphIsPlannedOnlyAroundTheEditAndStillSharesState() {
+        List<SourceFile> old = manyViews();
+        var desired = new ArrayList<>(old);
+        desired.add(view("twin", "SELECT g, count(*) AS c FROM t WHERE v > 7 GROUP BY g"));
+        desired.set(
+                desired.indexOf(view("low", "SELECT g, min(v) AS m FROM t GROUP BY g")),
+                view("low", "SELECT g, min(id) AS m FROM t GROUP BY g"));
+        desired.remove(view("far999", "SELECT id + 999 AS id FROM other"));
+
+        EditedPart part = EditedPart.of(old, desired);
+
+        assertThat(part.leftOut()).isGreaterThan(400);
+        assertThat(plan(part)).isEqualTo(plan(old, desired));
+        assertThat(PlanText.of(plan(part), Palette.PLAIN)).contains("+ twin  metadata", "> below", "- far999");
+    }
+
+    @Test
+    void aMistakeFarFromTheEditIsStillFound(@TempDir Path folder) throws IOException {
+        for (SourceFile file : manyViews()) {
+            Files.writeString(folder.resolve(file.path()), file.text());
+        }
+        IntSupplier exit =
+                () -> new CommandLine(new PlanCommand()).execute(folder.toString(), "--from", folder.toString());
+        assertThat(exit.getAsInt()).isZero();
+
+        Files.writeString(folder.resolve("wrong.sql"), "CREATE VIEW wrong AS SELECT missing FROM other");
+
+        assertThat(exit.getAsInt()).isOne();
     }
 
     @Test
@@ -168,9 +199,28 @@ class OfflinePlanTest {
     }
 
     private static Explanation plan(List<SourceFile> old, List<SourceFile> desired) {
-        var planner = new OfflinePlanner();
-        assertThat(planner.assumeLive(old)).isEmpty();
-        return planner.explain(new PlanRequest(desired, new PlanOptions(false, false, false, Optional.empty())));
+        return plan(new EditedPart(old, desired, 0));
+    }
+
+    private static Explanation plan(EditedPart part) {
+        var planner = new OfflinePlanner(part.leftOut());
+        assertThat(planner.assumeLive(part.old())).isEmpty();
+        return planner.explain(new PlanRequest(part.desired(), new PlanOptions(false, false, false, Optional.empty())));
+    }
+
+    private static List<SourceFile> manyViews() {
+        var graph = new ArrayList<>(files("CREATE TABLE t (id INT PRIMARY KEY, g INT, v INT)"));
+        graph.add(new SourceFile("other.sql", "CREATE TABLE other (id INT PRIMARY KEY)"));
+        IntStream.range(0, 1000)
+                .forEach(each -> graph.add(view("far" + each, "SELECT id + " + each + " AS id FROM other")));
+        graph.add(view("large", "SELECT g, count(*) AS n FROM t WHERE v > 7 GROUP BY g"));
+        graph.add(view("low", "SELECT g, min(v) AS m FROM t GROUP BY g"));
+        graph.add(view("below", "SELECT m, count(*) AS n FROM low GROUP BY m"));
+        return graph;
+    }
+
+    private static SourceFile view(String name, String query) {
+        return new SourceFile(name + ".sql", "CREATE MATERIALIZED VIEW " + name + " AS " + query);
     }
 
     private static List<SourceFile> files(String text) {
