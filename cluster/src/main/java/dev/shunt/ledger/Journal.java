@@ -145,13 +145,14 @@ public record Journal(
         return past;
     }
 
-    /** What each migration builds beside the live state, by its number. */
+    /** What each migration builds beside the live state, by its number. Its plan may still list retained stores that have been freed since. */
     public Map<Long, AddedState> addedState() {
         return running.stream()
                 .filter(RunningMigration::isInTransition)
                 .collect(Collectors.toMap(
                         each -> each.migration().id(),
-                        each -> AddedState.between(live.dataflow(), each.plan().transition())));
+                        each -> AddedState.between(
+                                live.dataflow(), each.rebase().transitionOver(live.dataflow()))));
     }
 
     /** The disk that the running migrations were promised on a node, and have not used yet. */

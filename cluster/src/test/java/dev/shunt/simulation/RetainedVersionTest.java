@@ -54,6 +54,16 @@ class RetainedVersionTest {
     }
 
     @Test
+    void whatIsFreedDoesNotCountAsTheNextEditsDisk() {
+        beginNextEdit(SLOWLY);
+        assertThat(isRetainedLater()).isFalse();
+
+        assertThat(cluster.state().journal().addedState().values())
+                .singleElement()
+                .satisfies(added -> assertThat(added.stores()).hasSize(1));
+    }
+
+    @Test
     void butNotForAHold() {
         beginNextEdit(SLOWLY.holding(true));
 
