@@ -180,8 +180,8 @@ class AdmissionIT {
 
         int rows = 0;
         try (Connection connection = cluster.connect(0)) {
-            // A code has 16 random bytes, so no packing can keep more of them within the limit.
-            while (rows < limit / 16 && endOf(held).isEmpty()) {
+            // A code takes about 40 bytes, so these fit the limit, but not twice, as in a merge.
+            while (rows < 30_000 && endOf(held).isEmpty()) {
                 Postgres.execute(
                         connection,
                         IntStream.range(rows, rows += 5_000)

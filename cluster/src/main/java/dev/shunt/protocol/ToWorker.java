@@ -230,21 +230,33 @@ public interface ToWorker {
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 
-    /** {@code migrationBytes} is the disk that each migration takes in each shard. */
-    record Saved(Map<ShardId, SortedSet<NodeId>> holders, Map<ShardId, Map<Long, Long>> migrationBytes) {
+    /** {@code migrationBytes} is the disk that each migration takes in each shard, and {@code keptBytes} the same without the runs that have just been merged away. */
+    record Saved(
+            Map<ShardId, SortedSet<NodeId>> holders,
+            Map<ShardId, Map<Long, Long>> migrationBytes,
+            Map<ShardId, Map<Long, Long>> keptBytes) {
         public static Saved together(List<Saved> parts) {
-            var all = new Saved(new TreeMap<>(), new TreeMap<>());
+            var all = new Saved(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
             for (Saved part : parts) {
                 all.holders.putAll(part.holders);
                 all.migrationBytes.putAll(part.migrationBytes);
+                all.keptBytes.putAll(part.keptBytes);
             }
             return all;
         }
 
         public Map<NodeId, Long> bytesByNode(long migration) {
+            return byNode(migrationBytes, migration);
+        }
+
+        public Map<NodeId, Long> keptBytesByNode(long migration) {
+            return byNode(keptBytes, migration);
+        }
+
+        private Map<NodeId, Long> byNode(Map<ShardId, Map<Long, Long>> byShard, long migration) {
             var bytes = new TreeMap<NodeId, Long>();
             holders.forEach((shard, nodes) -> nodes.forEach(
-                    node -> bytes.merge(node, migrationBytes.get(shard).getOrDefault(migration, 0L), Long::sum)));
+                    node -> bytes.merge(node, byShard.get(shard).getOrDefault(migration, 0L), Long::sum)));
             return bytes;
         }
     }

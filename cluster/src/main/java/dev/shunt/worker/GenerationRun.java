@@ -203,7 +203,9 @@ final class GenerationRun {
                         order.checkpoint(),
                         order.followers().get(shard))
                 .thenApply(save -> new Saved(
-                        Map.of(shard, save.holders()), Map.of(shard, disk.weigh(order.migrations(), save.runs()))));
+                        Map.of(shard, save.holders()),
+                        Map.of(shard, disk.weigh(order.migrations(), save.runs())),
+                        Map.of(shard, disk.kept())));
     }
 
     CompletableFuture<Saved> saved(CheckpointId checkpoint) {

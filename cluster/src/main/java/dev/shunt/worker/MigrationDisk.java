@@ -41,6 +41,14 @@ final class MigrationDisk {
         return bytes;
     }
 
+    /** The same for the runs of the last checkpoint alone. */
+    synchronized Map<Long, Long> kept() {
+        var bytes = new TreeMap<Long, Long>();
+        earlier.forEach((migration, runs) ->
+                bytes.put(migration, runs.stream().mapToLong(SavedRun::bytes).sum()));
+        return bytes;
+    }
+
     private static Set<SavedRun> runsOf(AddedState added, List<HeldRun> checkpoint, Set<SavedRun> before) {
         var own = new HashSet<SavedRun>();
         var others = new HashSet<SavedRun>();

@@ -41,6 +41,7 @@ class MigrationDiskTest {
         assertThat(weigh(A_STORE, held(NEW, "", 1, 10, true), held(NEW, "", 1, 20, true)))
                 .isEqualTo(30);
         assertThat(weigh(A_STORE, held(NEW, "", 1, 25, true))).isEqualTo(55);
+        assertThat(disk.kept()).containsEntry(7L, 25L);
         assertThat(weigh(A_STORE, held(NEW, "", 1, 25, false))).isEqualTo(25);
     }
 

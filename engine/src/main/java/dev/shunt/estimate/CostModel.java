@@ -23,8 +23,11 @@ public final class CostModel {
     /** Fills keep about this part of the time however busy the cluster is. */
     private static final double LEAST_SHARE = 0.25;
 
-    /** Epochs that are longer for a fill merge more writes, so only this part of the present load stays. */
-    private static final double LOAD_THAT_STAYS = 0.5;
+    /** They pause for up to half of a long epoch, and then keep only this. */
+    private static final double LEAST_SHARE_OF_LONG_EPOCHS = LEAST_SHARE / 2;
+
+    /** For most of an epoch most cores wait for the slowest, so only this part of the time in epochs is lost to fills. */
+    private static final double LOAD_THAT_STAYS = 0.35;
 
     /** An epoch may take this long however few rows it has. Fewer and longer epochs save that. */
     private static final double SECONDS_OF_AN_EMPTY_EPOCH = 0.1;
@@ -137,13 +140,13 @@ public final class CostModel {
     public Forecast forecast() {
         double upkeep = secondsFor(count.total(work -> work.upkeepSteps));
         double freed = freedShare();
-        double spare =
-                Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() - freed + upkeep));
         // On average half of the added state has been filled, and must be kept fresh out of the same share.
+        double spare =
+                Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() - freed + upkeep / 2));
         double allowed = Math.max(cpuShare + freed - upkeep / 2, cpuShare / 2);
         double share = cpuShare < 1 ? Math.min(spare, allowed) : spare;
         double stepsPerShard = (count.steps()
-                        + count.total(CostModel::waitForHotShard)
+                        + count.total(this::waitForHotShard)
                         + sum(count.fills().values(), this::waitForHotScan))
                 / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
@@ -151,14 +154,13 @@ public final class CostModel {
         double epochSeconds = (EPOCHS_OF_WAITING + laterStages * EPOCHS_OF_A_STAGE)
                 * observed.traffic().epochSeconds();
         double waitSeconds = epochSeconds + laterStages * STAGE_SECONDS + speed.warmUpSeconds(workSeconds);
-        double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
-        // Fills give way to writes, so near saturation a few more writes slow them many times over.
-        double leastShare = Math.min(
-                share,
-                1
-                        / (1
-                                + SLOWING_PER_EPOCH_SECOND
-                                        * Math.max(0, writeEpochWith(upkeep - freed) - SECONDS_OF_AN_EMPTY_EPOCH)));
+        // A pace and a bound must hold even if the expressions really are as slow as they were timed.
+        double likelyWork = workSeconds
+                - (share < spare
+                        ? 0
+                        : secondsFor(speed.stepsOfColdCode(count.total(work -> work.timedSteps), count.charge())));
+        double seconds = speed.overheadSeconds() + waitSeconds + likelyWork / share;
+        double leastShare = Math.min(share, shareInABurst(upkeep - freed));
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
@@ -234,6 +236,12 @@ public final class CostModel {
                 * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond()));
     }
 
+    /** Fills give way to writes, so near saturation a few more writes slow them many times over. */
+    private double shareInABurst(double upkeep) {
+        double forRows = Math.max(0, writeEpochWith(upkeep) - SECONDS_OF_AN_EMPTY_EPOCH);
+        return Math.max(LEAST_SHARE_OF_LONG_EPOCHS, 1 / (1 + SLOWING_PER_EPOCH_SECOND * forRows));
+    }
+
     /** How long an epoch of writes takes once it keeps the added state fresh too. */
     private double writeEpochWith(double upkeep) {
         Observations.Traffic traffic = observed.traffic();
@@ -260,8 +268,8 @@ public final class CostModel {
     }
 
     /** The steps that the other shards could have taken while the fullest writes its rows. */
-    private static double waitForHotShard(WorkCount.StoreWork work) {
-        return (work.skew - 1) * work.rowsWritten * Steps.ofBackfill(0, 1);
+    private double waitForHotShard(WorkCount.StoreWork work) {
+        return (work.skew.ofFullestShard(shards) - 1) * work.rowsWritten * Steps.ofBackfill(0, 1);
     }
 
     /** The same while one shard goes through the rows of a join's hottest key. */

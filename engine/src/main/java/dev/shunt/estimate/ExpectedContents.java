@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.change.Budget;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
@@ -40,6 +42,7 @@ final class ExpectedContents {
     private final ProvenKeys keys;
     private final DistinctValues distinct;
     private final PairCount pairs;
+    private final SharedPrefixes prefixes;
     private final Map<StoreId, List<SampledRows>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
     private final Map<StoreId, Double> fedRows = new HashMap<>();
@@ -85,6 +88,7 @@ final class ExpectedContents {
         runs = observed.samples();
         pairs = new PairCount(scope, this, observed, budget);
         keys = new ProvenKeys(scope);
+        prefixes = new SharedPrefixes(scope, this);
         distinct = new DistinctValues(scope, this);
     }
 
@@ -155,10 +159,44 @@ final class ExpectedContents {
         if (concatenations == 0) {
             return Steps.READ_RANKED + Steps.READ * Math.max(fedRows.getOrDefault(id, 0.0), storedRows(id)) / rows;
         }
-        var partitions = new KeyCounts(of(id), ranking.keyColumns());
-        double hottest = partitions.rowsOfHottestKey();
-        double partitionRows = Math.max(rows / Math.max(1, partitions.distinct()), hottest * hottest / rows);
-        return Steps.READ_RANKED + concatenations * Steps.READ * partitionRows / 2;
+        return Steps.READ_RANKED + concatenations * Steps.READ * rowsOfAPartition(ranking) / 2;
+    }
+
+    private double rowsOfAPartition(Store.Ranking ranking) {
+        Sample rows = of(ranking.id());
+        var partitions = new KeyCounts(rows, ranking.keyColumns());
+        double mean = Math.max(rows.size() / Math.max(1, partitions.distinct()), partitions.neighboursOfAKey());
+        return Math.max(mean, partitions.pairsWithinKeys() / Math.max(1, rows.size()));
+    }
+
+    /** How many rows have one row in a frame, or before them in their rank, on average. */
+    double rowsAffectedByOne(Store.Ranking ranking) {
+        double partition = rowsOfAPartition(ranking);
+        return ranking.window().stream()
+                .flatMap(window -> window.calls().stream())
+                .mapToDouble(call -> call.kind().isForFirstRow() || isOneRow(call.frame())
+                        ? 2
+                        : Math.min(
+                                partition,
+                                1
+                                        + rowsUpTo(call.frame().start(), call.frame(), partition)
+                                        + rowsUpTo(call.frame().end(), call.frame(), partition)))
+                .max()
+                .orElse(partition / 2);
+    }
+
+    private static boolean isOneRow(Frame frame) {
+        return frame.unit() == Frame.Unit.ROWS
+                && frame.start().isBounded()
+                && frame.start().equals(frame.end());
+    }
+
+    private static double rowsUpTo(Frame.Bound bound, Frame frame, double partition) {
+        return switch (bound.side()) {
+            case CURRENT -> 0;
+            case UNBOUNDED -> partition / 2;
+            case PRECEDING, FOLLOWING -> frame.unit() == Frame.Unit.ROWS ? (Long) bound.offset() : partition / 2;
+        };
     }
 
     static boolean isSpreadByHome(StoreInput input) {
@@ -271,6 +309,19 @@ final class ExpectedContents {
     /** The same with those that it does not show. */
     double storedRows(StoreId store) {
         return heldRuns(store).stream().mapToDouble(SampledRows::storedRows).sum();
+    }
+
+    /** What one of those takes, on average. */
+    double storedRowBytes(StoreId store) {
+        return heldRuns(store).stream()
+                        .mapToDouble(run -> run.storedRows() * run.storedRowBytes())
+                        .sum()
+                / Math.max(1, storedRows(store));
+    }
+
+    /** Of the formulas over an input's rows, those whose texts are stored without their common start. */
+    Predicate<Expression> sharingPrefixes(StoreInput input) {
+        return stored -> prefixes.holdFor(input, stored);
     }
 
     private List<SampledRows> heldRuns(StoreId store) {

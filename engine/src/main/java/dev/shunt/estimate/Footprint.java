@@ -91,7 +91,7 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     }
 
     private double replicatedShare(WorkCount.StoreWork work) {
-        return Math.min(1, evenShare() + (work.skew - 1) / shards);
+        return work.skew.ofFullestNode(evenShare(), nodes);
     }
 
     long diskBound(double seconds, double doubt) {
@@ -102,8 +102,9 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
                                 + (retainedBytes + count.total(work -> work.changelogBytes)) * evenShare()));
     }
 
+    /** Of the node with the most shards. */
     private double evenShare() {
-        return (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
+        return (double) Math.ceilDiv(Math.min(ClusterShape.REPLICAS, nodes) * shards, nodes) / shards;
     }
 
     Footprint on(int otherNodes) {
@@ -123,7 +124,7 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     /** Backfills have an eighth of the heap, and unsaved changes a fifth. */
     double memoryBound(WorkCount.StoreWork work, double seconds) {
         double unsaved = changedBytes(work, Math.min(seconds, SECONDS_SINCE_A_CHECKPOINT));
-        return Math.min(HEAP_BYTES / 8, UNPACKING * work.shuffledBytes * work.skew / nodes)
+        return Math.min(HEAP_BYTES / 8, UNPACKING * work.shuffledBytes * work.skew.ofFullestShard(shards) / nodes)
                 + Math.min(HEAP_BYTES / 5, UNPACKING * unsaved / nodes);
     }
 }

@@ -25,6 +25,9 @@ public final class Scope {
 
     private static final int ROWS_OF_A_CLOSE_LOOK = 100_000;
 
+    /** From all stores together. A first build's many inputs rest on a few tables, and 64 rows of those cannot tell how many groups there are. */
+    private static final int ROWS_DRAWN_AT_A_GLANCE = 5_000;
+
     private final Dataflow liveDataflow;
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
@@ -127,7 +130,8 @@ public final class Scope {
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */
     public Depth glance(int shards) {
-        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), 64, 1_000), shards);
+        int least = Math.clamp(ROWS_DRAWN_AT_A_GLANCE / Math.max(1, sampled().size()), 64, 256);
+        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), least, 1_000), shards);
     }
 
     public Depth closeLook(int shards) {

@@ -23,6 +23,12 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** While it is cold, work takes this many times its own time on top. */
     private static final double COLD_PER_WORK = 1.5;
 
+    /** Expressions that are timed on cold code seem five to ten times as slow as they soon are. */
+    private static final double COLD_PART_OF_TIMING = 0.8;
+
+    /** A row that takes longer has loops, which are compiled while it is being timed. */
+    private static final double MOST_COLD_STEPS_OF_A_ROW = 5_000;
+
     /** Each migration counts this much less than the one after it. */
     private static final double FADING = 0.8;
 
@@ -95,6 +101,13 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** What so much work loses to cold code. */
     double warmUpSeconds(double workSeconds) {
         return Math.min(coldSeconds, COLD_PER_WORK * workSeconds);
+    }
+
+    /** Those of the steps that were timed for so many rows which will be gone once the code has been compiled. */
+    double stepsOfColdCode(double timedSteps, double rows) {
+        return coldSeconds
+                / FIRST_GUESS.coldSeconds
+                * Math.min(COLD_PART_OF_TIMING * timedSteps, MOST_COLD_STEPS_OF_A_ROW * rows);
     }
 
     /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */

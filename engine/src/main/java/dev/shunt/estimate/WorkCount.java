@@ -6,7 +6,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.ExpressionTimer;
-import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expressions;
@@ -127,8 +126,7 @@ final class WorkCount {
 
         private ChangedRows leastTraffic = ChangedRows.NONE;
 
-        /** How many times its even share the fullest shard gets. */
-        double skew = 1;
+        Skew skew = Skew.NONE;
 
         /** Writers change the store too while the migration runs. */
         double rowsWrittenIn(double seconds) {
@@ -239,6 +237,9 @@ final class WorkCount {
         }
         if (store.forkOf().isPresent() && holder.isPresent()) {
             contents.patch(store, inputs, work.migrated.rows());
+            if (store instanceof Store.Ranking ranking) {
+                work.migrated = withNeighbours(ranking, work.migrated);
+            }
         }
         holder.ifPresent(live -> {
             work.traffic = trafficOf(live);
@@ -264,6 +265,14 @@ final class WorkCount {
         work.steps += work.stage == 0 ? 0 : Steps.STORE * observed.shape().shardCount();
         stages = Math.max(stages, work.stage);
         stores.put(store.id(), work);
+    }
+
+    /** Taking out one payment changes the running total of all that come after it. */
+    private ChangedRows withNeighbours(Store.Ranking ranking, ChangedRows patched) {
+        double rows = Math.max(1, rowsOf(ranking.id()));
+        return ranking.limit().isPresent()
+                ? patched
+                : patched.atLeast(-rows * Math.expm1(-patched.rows() * contents.rowsAffectedByOne(ranking) / rows));
     }
 
     private InputWork workOf(Store.Derived store, StoreInput input, long sharers) {
@@ -451,12 +460,11 @@ final class WorkCount {
     }
 
     /** A partition lies on one shard with all its rows, also those beyond a limit. A store that is spread by a home is as even as its source. */
-    private double skew(Store.Derived store, List<StoreInput> inputs) {
+    private Skew skew(Store.Derived store, List<StoreInput> inputs) {
         if (inputs.isEmpty() || ExpectedContents.isSpreadByHome(inputs.getFirst())) {
-            return 1;
+            return Skew.NONE;
         }
         Sample rows = store instanceof Store.Ranking ? contents.givenBy(inputs.getFirst()) : contents.of(store.id());
-        double hottest = new KeyCounts(rows, store.keyColumns().subList(0, store.partitionWidth())).rowsOfHottestKey();
-        return 1 + hottest / Math.max(1, rows.size()) * (observed.shape().shardCount() - 1);
+        return Skew.of(rows, store.keyColumns().subList(0, store.partitionWidth()));
     }
 }

@@ -12,6 +12,7 @@ import dev.shunt.expression.Home;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -67,7 +68,13 @@ record Writes(
                     rows,
                     rows,
                     rows,
-                    PackedSize.ofRow(given, columns, rows, contents.keysAmong(store, input), shards));
+                    PackedSize.ofRow(
+                            given,
+                            columns,
+                            contents.sharingPrefixes(input),
+                            rows,
+                            contents.keysAmong(store, input),
+                            shards));
         }
         Sample fed = new Sample(given.rows().stream()
                 .filter(row -> addsAnything(row, groups.keyWidth()))
@@ -90,7 +97,7 @@ record Writes(
         double shuffled = 0;
         double bytes = 0;
         double largest = count;
-        for (Part part : parts(groups, input, fed, count, sharers, shards)) {
+        for (Part part : parts(groups, input, fed, contents.sharingPrefixes(input), count, sharers, shards)) {
             stored += part.rows;
             shuffled += met(part.rows, part.fed, buffers);
             bytes += part.rows * part.rowBytes;
@@ -138,7 +145,13 @@ record Writes(
 
     /** The totals have a row for each group, and a MINIMUM or MAXIMUM one for each of its values. */
     private static List<Part> parts(
-            Store.Groups groups, StoreInput input, Sample fed, double count, long sharers, int shards) {
+            Store.Groups groups,
+            StoreInput input,
+            Sample fed,
+            Predicate<Expression> sharesPrefix,
+            double count,
+            long sharers,
+            int shards) {
         var parts = new ArrayList<Part>();
         var totals = new ArrayList<>(groups.keyColumns());
         for (Accumulator accumulator : groups.accumulators()) {
@@ -150,7 +163,9 @@ record Writes(
                 List<Integer> own = Lists.concatenate(groups.keyColumns(), List.of(column));
                 double rows = Math.max(Math.min(count, values.size()), new KeyCounts(values, own).distinct());
                 parts.add(new Part(
-                        rows, values.size(), PackedSize.ofRow(values, columns(input, own), rows, count, shards)));
+                        rows,
+                        values.size(),
+                        PackedSize.ofRow(values, columns(input, own), sharesPrefix, rows, count, shards)));
             } else if (column >= groups.keyWidth()) {
                 totals.add(column);
             }
@@ -158,7 +173,7 @@ record Writes(
         if (totals.size() > groups.keyWidth()) {
             // A total has more digits than its amounts.
             double growth = Math.log(Math.max(1, fed.size() / count)) / Math.log(1 << Byte.SIZE);
-            double rowBytes = PackedSize.ofRow(fed, columns(input, totals), count, count, shards)
+            double rowBytes = PackedSize.ofRow(fed, columns(input, totals), sharesPrefix, count, count, shards)
                     + (totals.size() - groups.keyWidth()) * growth
                     + (sharers - 1) * (BYTES_OF_A_TOTAL + growth);
             parts.add(new Part(count / sharers, fed.size() / sharers, rowBytes));

@@ -8,6 +8,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.sample.Sample;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,36 @@ class CostModelTest {
                 .stepsPerShard();
 
         assertThat(steps.applyAsDouble(1)).isGreaterThan(2 * steps.applyAsDouble(1_000));
+    }
+
+    @Test
+    void aPatchUnderARunningTotalChangesTheRowsAfterIt() {
+        String query =
+                "SELECT id, total, count(*) FROM (SELECT id % 7 AS id, sum(amount) OVER (PARTITION BY region ORDER BY id) AS total FROM orders WHERE amount < MOST) r GROUP BY 1, 2";
+        rig.migrate(rig.plan(with(query.replace("MOST", "10000"))));
+
+        assertFits(rig.plan(with(query.replace("MOST", "9700"))));
+    }
+
+    /** Each has under a hundredth of the rows, but some node gets far more of them than the others. */
+    @Test
+    void severalLargePartitionsFallOnOneNode() {
+        IntToDoubleFunction share = partitions -> Skew.of(
+                        new Sample(IntStream.range(0, 2_000)
+                                .mapToObj(row -> new Sample.Row(new Object[] {row % partitions}, 1_000, row))
+                                .toList()),
+                        List.of(0))
+                .ofFullestNode(0.075, 40);
+
+        assertThat(share.applyAsDouble(120)).isBetween(0.13, 0.16);
+        assertThat(share.applyAsDouble(2_000)).isEqualTo(0.075);
+    }
+
+    @Test
+    void theBoundStopsWideningAtTheShareThatBackfillsKeep() {
+        Plan plan = rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount"));
+
+        assertThat(allowanceBeyondTheDoubt(plan, 8)).isCloseTo(allowanceBeyondTheDoubt(plan, 2), within(1e-6));
     }
 
     @Test

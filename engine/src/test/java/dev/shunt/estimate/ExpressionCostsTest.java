@@ -67,6 +67,14 @@ class ExpressionCostsTest {
     }
 
     @Test
+    void aNewClusterExpectsItsCallsToGetFasterButDoesNotCountOnIt() {
+        var timed = forecast(CALL, Budget.UNLIMITED, clock(_ -> COLD_NANOS)).estimate();
+
+        assertThat(timed.upperSeconds())
+                .isGreaterThan(1.1 * CostModel.upperSeconds(timed.seconds(), 0, Speed.FIRST_GUESS));
+    }
+
+    @Test
     void soDoHundredsOfKernels() {
         String branches = IntStream.range(0, 400)
                 .mapToObj(kg -> "WHEN kg * depot = %d THEN id + %<d".formatted(kg))

@@ -7,31 +7,48 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import java.util.Map;
 
 /** A held version grows with the writes, for nobody knows how long. So no estimate can keep it within {@code --max-disk}, and this does. */
 final class HoldLimits {
     /** The rest is for what it gains until the next checkpoint. */
     private static final double MOST_OF_THE_LIMIT = 0.9;
 
+    /** A smaller gain is not merged with the runs that were built, and admission has counted a merge of those alone. */
+    private static final double GROWTH_BEFORE_A_MERGE = 1.25;
+
     private HoldLimits() {}
+
+    /** The most that a version may soon take, if it has {@code taken} bytes now, of which {@code kept} stay. A merge writes those once more. */
+    static long soonNeeded(long built, long taken, long kept) {
+        return kept > GROWTH_BEFORE_A_MERGE * built ? Math.max(taken, 2 * kept) : taken;
+    }
 
     /** Rolls back those that have nearly reached their limit on some node. */
     static void enforce(LeaderTerm term, ToWorker.Saved saved) {
         for (RunningMigration running : term.state().journal().running()) {
             long id = running.migration().id();
-            long bytes = saved.bytesByNode(id).values().stream().reduce(0L, Math::max);
+            long bytes = soonNeeded(
+                    most(running.progress().diskBytesByNode()),
+                    most(saved.bytesByNode(id)),
+                    most(saved.keptBytesByNode(id)));
             running.migration()
                     .options()
                     .budget()
                     .flatMap(Budget::diskBytes)
                     .filter(limit -> running.phase() == Phase.HELD && bytes > MOST_OF_THE_LIMIT * limit)
                     .map(limit ->
-                            "it grew to %s of disk while it was held, and --max-disk is %s. Apply it again with a larger limit"
+                            "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s. Apply it again with a larger limit"
                                     .formatted(Units.size(bytes), Units.size(limit)))
                     .ifPresent(reason -> term.afterwards(
                             term.append(
                                     new Step.RollBack(id, reason, term.loop().wallMillis())),
                             () -> {}));
         }
+    }
+
+    private static long most(Map<NodeId, Long> bytes) {
+        return bytes.values().stream().reduce(0L, Math::max);
     }
 }

@@ -76,6 +76,28 @@ public final class KeyCounts {
                 .orElse(0);
     }
 
+    /** The sum of the squares of the keys' rows. Only rows of different runs count as a pair, so a key that was seen once adds nothing. */
+    public double pairsWithinKeys() {
+        return buckets.values().stream()
+                .mapToDouble(bucket -> bucket.weight * bucket.weight * (bucket.runs - 1) / bucket.runs)
+                .sum();
+    }
+
+    /** Even strides never meet a key twice that has fewer rows than a stride. But if one neighbour in thirty has another key, a key has thirty rows. */
+    public double neighboursOfAKey() {
+        int pairs = 1;
+        int changes = 1;
+        for (int row = 1; row < sample.rows().size(); row++) {
+            Sample.Row before = sample.rows().get(row - 1);
+            Sample.Row next = sample.rows().get(row);
+            if (before.run() == next.run()) {
+                pairs++;
+                changes += keyOf(before).equals(keyOf(next)) ? 0 : 1;
+            }
+        }
+        return (double) pairs / changes;
+    }
+
     /**
      * The sample with equal rows counted once, as an index holds them. Only the rows of common keys are merged, since the
      * sample shows too few of any other to tell.

@@ -9,16 +9,19 @@ import dev.shunt.operator.PartShape;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.operator.ranking.RankingOperator;
+import dev.shunt.trace.Run;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongValues;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Samples one shard's part of a store. Runs know their sizes, so it goes through their rows at even strides, and at each stop reads a few
@@ -98,7 +101,7 @@ final class Sampler {
         long stored = trace == null ? 0 : trace.storedRows();
         return stored > (long) MOST_VERSIONS * most
                 ? Optional.empty()
-                : Optional.of(new SampledRows(read(PositionRange.ALL, most + 1), 1, stored))
+                : Optional.of(new SampledRows(read(PositionRange.ALL, most + 1), 1, stored, storedRowBytes()))
                         .filter(all -> all.encoded().size() <= most);
     }
 
@@ -120,7 +123,17 @@ final class Sampler {
         // A ranking takes these rows for all that their partitions have, so it shows too many of them.
         List<byte[]> encoded = read(range, NEIGHBOURS);
         double weight = (double) stride / Math.max(1, trace.storedRowsIn(range, work));
-        return new SampledRows(encoded, shown == 0 ? weight : weight * shown / Math.max(1, encoded.size()), stride);
+        return new SampledRows(
+                encoded, shown == 0 ? weight : weight * shown / Math.max(1, encoded.size()), stride, storedRowBytes());
+    }
+
+    /** Of the largest run, as the newest rows are not packed yet. */
+    private double storedRowBytes() {
+        return Stream.ofNullable(trace)
+                .flatMap(own -> own.runs().stream())
+                .max(Comparator.comparingLong(Run::rows))
+                .map(run -> (double) run.bytes() / Math.max(1, run.rows()))
+                .orElse(0.0);
     }
 
     private long rowsOfPartition(WeightedBatch batch, int row) {
