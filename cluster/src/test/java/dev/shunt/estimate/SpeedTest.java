@@ -26,6 +26,14 @@ class SpeedTest {
     }
 
     @Test
+    void aSmallMigrationDoesNotNarrowTheBoundOfAFarLargerOne() {
+        Speed speed = Speed.learntFrom(List.of(migration(Phase.DONE, 6, ROWS)));
+
+        assertThat(speed.forWorkOf(STEPS).doubt()).isLessThan(4);
+        assertThat(speed.forWorkOf(10 * STEPS).doubt()).isGreaterThan(5);
+    }
+
+    @Test
     void onlyTheFirstWorkIsCold() {
         Speed warm = Speed.learntFrom(List.of(migration(Phase.DONE, 10, ROWS)));
         assertThat(Speed.learntFrom(List.of()).warmUpSeconds(10)).isPositive();

@@ -89,7 +89,7 @@ public final class CostModel {
             double cpuShare) {
         this.plan = plan;
         this.observed = observed;
-        this.speed = speed;
+        this.speed = speed.forWorkOf(footprint.count().steps() / footprint.shards());
         this.cpuShare = cpuShare;
         this.wayBack = wayBack;
         this.freedUpkeep = freedUpkeep;

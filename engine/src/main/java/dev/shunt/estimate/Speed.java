@@ -14,9 +14,16 @@ import java.util.List;
  * @param coldSeconds the most that is still to be lost to code that has not been compiled yet
  * @param doubt the factor by which a migration may plausibly take longer than expected
  * @param diskDoubt the same for the disk that it takes
+ * @param shownSteps of one shard, in the largest migration that was learnt from
  */
-public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
-    static final Speed FIRST_GUESS = new Speed(500_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
+public record Speed(
+        double stepsPerSecond,
+        double overheadSeconds,
+        double coldSeconds,
+        double doubt,
+        double diskDoubt,
+        double shownSteps) {
+    static final Speed FIRST_GUESS = new Speed(500_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT, 0);
 
     static final double LEAST_DOUBT = 3;
 
@@ -44,6 +51,9 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     /** The next migration may be off by a little more. */
     private static final double MARGIN_OF_DOUBT = 1.4;
 
+    /** A migration speaks for others of up to so many times its size. */
+    private static final double LARGEST_COMPARABLE = 2;
+
     /** A shorter migration is mostly overhead. */
     private static final double LEAST_SECONDS_THAT_SHOW = 2;
 
@@ -62,6 +72,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
         double cold = FIRST_GUESS.coldSeconds;
         double shownDoubt = 0;
+        double shownSteps = 0;
         for (MigrationReport report : history) {
             Estimate.Basis basis = report.estimate().basis();
             if (report.phase() == Phase.DONE && report.estimate().rowsRead() > 0) {
@@ -71,6 +82,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
                 double seconds = Math.max(
                         report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
                 double steps = basis.stepsPerShard() * miscount(report) / basis.share();
+                shownSteps = Math.max(shownSteps, basis.stepsPerShard());
                 double expectedWork = steps / rate.value();
                 cold = Math.max(0, cold - COLD_PER_WORK * expectedWork);
                 if (expectedWork < overhead.value() / 2) {
@@ -87,7 +99,15 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
                 overhead.value(),
                 cold,
                 Math.max(Math.min(doubt, FIRST_GUESS.doubt), shownDoubt),
-                Footprint.diskDoubt(history));
+                Footprint.diskDoubt(history),
+                shownSteps);
+    }
+
+    /** A scan of two seconds says little of a build of minutes, which sorts, saves and waits for the slowest node. */
+    Speed forWorkOf(double stepsPerShard) {
+        double known = Math.min(1, LARGEST_COMPARABLE * shownSteps / Math.max(1, stepsPerShard));
+        double ofSize = FIRST_GUESS.doubt - (FIRST_GUESS.doubt - LEAST_DOUBT) * known;
+        return new Speed(stepsPerSecond, overheadSeconds, coldSeconds, Math.max(doubt, ofSize), diskDoubt, shownSteps);
     }
 
     /** One that says nothing of the speed, as it was paced or mostly expressions, still shows how far off an estimate can be. */
