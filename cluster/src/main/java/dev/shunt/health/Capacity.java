@@ -42,6 +42,12 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
                 * mean(sharers, node -> node.sumsPerSecond * (1 - node.stolen));
     }
 
+    @Override
+    public String toString() {
+        return "%.0f sums/s, %.0f%% stolen, %.0f%% busy, %.0f%% own"
+                .formatted(sumsPerSecond, 100 * stolen, 100 * busy, 100 * own);
+    }
+
     private static double mean(List<Capacity> nodes, ToDoubleFunction<Capacity> figure) {
         return nodes.stream().mapToDouble(figure).average().orElseThrow();
     }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A machine that is half as fast leads fewer shards, and the moves cost no work. */
 class UnevenMachinesTest {
     @ParameterizedTest(name = "a migration after {0} s")
-    @ValueSource(ints = {8, 10, 11})
+    @ValueSource(ints = {3, 5, 6})
     void itsShardsMoveOnceAndComeBack(int seconds) {
         var rehearsal = new Rehearsal(seconds, Setup.steady().withNodes(4).withShards(16), Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;
@@ -30,7 +30,7 @@ class UnevenMachinesTest {
         rehearsal.world.runFor(ofSeconds(20));
 
         assertThat(report.work()).isNotEmpty().allMatch(work -> work.rowsRedone() == 0);
-        assertThat(frequency(cluster.state().generation().leaders(), victim)).isBetween(1, 2);
+        assertThat(frequency(cluster.state().generation().leaders(), victim)).isLessThanOrEqualTo(1);
         assertThat(cluster.state().generation().number()).isEqualTo(even.number() + 1);
         assertThat(rehearsal.await(cluster.operator.status()).healthy()).isTrue();
 

@@ -16,10 +16,10 @@ import org.slf4j.LoggerFactory;
 public final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
 
-    private static final double CLEAR_GAIN = 1.2;
+    private static final double CLEAR_GAIN = 1.35;
 
     /** Once speeds are adopted, a part of their gain is not put off for the sake of a few replicas that lag. */
-    private static final double PARTIAL_GAIN = 1.1;
+    private static final double PARTIAL_GAIN = 1.15;
 
     /** An idle machine says little of what it could do, and holds nobody up. */
     private static final double LEAST_UTILIZATION = 0.25;
@@ -30,8 +30,8 @@ public final class LeaderBalancer {
      */
     private static final double COORDINATION = 0.006;
 
-    private static final Duration CONFIRMATION = Duration.ofSeconds(10);
-    private static final Duration LEAST_STAY = Duration.ofSeconds(60);
+    private static final Duration CONFIRMATION = Duration.ofSeconds(5);
+    private static final Duration LEAST_STAY = Duration.ofSeconds(30);
 
     private final NodeId coordinator;
     private NodeSpeeds adopted = NodeSpeeds.ALIKE;
@@ -62,7 +62,8 @@ public final class LeaderBalancer {
             return;
         }
         NodeSpeeds measured = NodeSpeeds.of(Capacity.speeds(capacities));
-        LOG.atDebug().log(() -> "the nodes' speeds and shards: " + measured.describe(leaders(candidates)));
+        LOG.atDebug().log(() ->
+                "the nodes' speeds and shards: " + measured.describe(leaders(candidates)) + ", from " + capacities);
         Optional<NodeSpeeds> better = betterThanAdopted(measured, candidates);
         if (better.isEmpty()) {
             contentAt = now;

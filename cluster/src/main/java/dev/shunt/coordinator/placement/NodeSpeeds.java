@@ -24,11 +24,14 @@ record NodeSpeeds(Map<NodeId, Double> relative) {
     /** Over an even share. A failover can give a node as many, so its memory must do for them anyway. */
     private static final double MOST_LEADERS = 1.5;
 
-    /** A lead over the median is only half believed, as the fastest machine of the moment seldom stays so. */
+    /**
+     * A lead over the median is only half believed, as the fastest machine of the moment seldom stays so. A lag counts half as much
+     * again, as a backfill gets only the time that epochs leave.
+     */
     static NodeSpeeds of(Map<NodeId, Double> speeds) {
         double median = speeds.values().stream().sorted().toList().get(speeds.size() / 2);
         var relative = new TreeMap<>(speeds);
-        relative.replaceAll((_, speed) -> Math.min(speed / median, Math.sqrt(speed / median)));
+        relative.replaceAll((_, speed) -> Math.pow(speed / median, speed > median ? 0.5 : 1.5));
         return new NodeSpeeds(relative);
     }
 

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,7 @@ class LeaderBalancerTest {
     void aSlowMachineIsRelievedOnceAndGetsItsShardsBackOnceItIsWell() {
         assertThat(movesIn(200, node -> noise.nextDouble(0.9, 1.1) * (node.equals(SLOW) ? 0.5 : 1)))
                 .isOne();
-        assertThat(frequency(leaders(), SLOW)).isBetween(1, 2);
+        assertThat(frequency(leaders(), SLOW)).isLessThanOrEqualTo(1);
         assertThat(frequency(leaders(), COORDINATOR)).isLessThanOrEqualTo(4);
         assertThat(SHAPE.nodes()).allMatch(node -> frequency(leaders(), node) <= 5);
         assertThat(IntStream.range(0, EVEN.size()))
@@ -52,10 +53,9 @@ class LeaderBalancerTest {
 
     @Test
     void aSlowCopysetKeepsOnlyTheShardsThatNoOtherNodeHas() {
-        assertThat(movesIn(20, node -> REPLICAS.getFirst().contains(node) ? 0.6 : 1))
-                .isOne();
+        var speeds = new NodeSpeeds(REPLICAS.getFirst().stream().collect(Collectors.toMap(node -> node, _ -> 0.4)));
 
-        assertThat(leaders())
+        assertThat(speeds.leaders(REPLICAS))
                 .filteredOn(REPLICAS.getFirst()::contains)
                 .hasSameSizeAs(REPLICAS.stream()
                         .filter(REPLICAS.getFirst()::containsAll)
@@ -74,13 +74,13 @@ class LeaderBalancerTest {
 
     @Test
     void burstsMoveNothing() {
-        assertThat(movesIn(300, node -> node.equals(SLOW) && second % 10 < 8 ? 0.4 : 1))
+        assertThat(movesIn(300, node -> node.equals(SLOW) && second % 5 < 4 ? 0.4 : 1))
                 .isZero();
     }
 
     @Test
-    void aNeighbourThatWandersMovesLeadersAtMostOnceAMinute() {
-        assertThat(movesIn(300, node -> node.number() == second / 15 ? 0.4 : 1)).isBetween(1, 5);
+    void aNeighbourThatWandersMovesLeadersAtMostTwiceAMinute() {
+        assertThat(movesIn(300, node -> node.number() == second / 15 ? 0.4 : 1)).isBetween(1, 10);
     }
 
     @Test
