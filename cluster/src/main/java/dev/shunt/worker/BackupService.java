@@ -13,6 +13,7 @@ import dev.shunt.trace.Run;
 import dev.shunt.trace.RunSummary;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.files.DiskQueue;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.FlushedAsItGrows;
 import dev.shunt.transport.Transport;
@@ -41,6 +42,9 @@ import java.util.stream.Stream;
  * checksum. So a backup that resumes, or a later one, finds the runs that have been copied, and can tell whether they are still sound.
  */
 final class BackupService {
+    /** It may be another than the node's, and hang by itself. */
+    private static final DiskQueue BACKUP_DISK = new DiskQueue();
+
     private static final int DIGITS_OF_AN_ORIGIN = 32;
     private static final String SUFFIX = ".run";
 
@@ -126,7 +130,8 @@ final class BackupService {
         MessageDigest digest = Sha256.digest();
         RunSummary summary;
         try (var file = new FileOutputStream(temporary.toFile())) {
-            var out = new BufferedOutputStream(new DigestOutputStream(new FlushedAsItGrows(file), digest), 128 << 10);
+            var out = new BufferedOutputStream(
+                    new DigestOutputStream(new FlushedAsItGrows(file, BACKUP_DISK), digest), 128 << 10);
             summary = run.writeTo((bytes, offset, length) -> {
                 try {
                     out.write(bytes, offset, length);

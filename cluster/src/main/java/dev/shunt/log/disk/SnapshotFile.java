@@ -1,6 +1,7 @@
 package dev.shunt.log.disk;
 
 import dev.shunt.log.trust.LogPosition;
+import dev.shunt.trace.files.DiskQueue;
 import dev.shunt.trace.files.FlushedAsItGrows;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -37,7 +38,7 @@ public record SnapshotFile(Path path, LogPosition last, LogEntryProto voters) {
         try (var file = new FileOutputStream(path.toFile())) {
             FileChannel channel = file.getChannel().position(Integer.BYTES);
             var checksum = new CRC32C();
-            var checked = new CheckedOutputStream(new FlushedAsItGrows(file), checksum);
+            var checked = new CheckedOutputStream(new FlushedAsItGrows(file, DiskQueue.OF_NODE), checksum);
             var output = new DataOutputStream(new BufferedOutputStream(checked, BUFFER_BYTES)) {
                 @Override
                 public void close() {

@@ -50,7 +50,7 @@ public final class DiskFolder implements Folder {
 
     @Override
     public Output create(String name) throws IOException {
-        return create(name, FlushedAsItGrows::new);
+        return create(name, stream -> new FlushedAsItGrows(stream, DiskQueue.OF_NODE));
     }
 
     @Override
@@ -70,7 +70,11 @@ public final class DiskFolder implements Folder {
 
             @Override
             public void sync() throws IOException {
-                stream.getFD().sync();
+                if (paced instanceof FlushedAsItGrows steps) {
+                    steps.sync();
+                } else {
+                    stream.getFD().sync();
+                }
             }
 
             @Override
@@ -138,13 +142,17 @@ public final class DiskFolder implements Folder {
 
     @Override
     public void delete(String name) throws IOException {
-        Files.deleteIfExists(path().resolve(name));
-        forget(name);
+        Path file = path().resolve(name);
+        DiskQueue.OF_NODE.delete(file.toFile().length(), () -> {
+            Files.deleteIfExists(file);
+            forget(name);
+        });
     }
 
     @Override
     public void sync(String name) throws IOException {
-        flush(path().resolve(name));
+        Path file = path().resolve(name);
+        DiskQueue.OF_NODE.flush(Files.size(file), () -> flush(file));
     }
 
     @Override

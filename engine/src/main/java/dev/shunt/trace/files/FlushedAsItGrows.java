@@ -6,12 +6,12 @@ import java.io.OutputStream;
 
 /** Flushes a large file in small steps, as one great flush would hold up the log's own flushes on the same disk. */
 public final class FlushedAsItGrows extends OutputStream {
-    private static final int STEP_BYTES = 2 << 20;
-
     private final FileOutputStream file;
+    private final DiskQueue disk;
     private int unflushed;
 
-    public FlushedAsItGrows(FileOutputStream file) {
+    public FlushedAsItGrows(FileOutputStream file, DiskQueue disk) {
+        this.disk = disk;
         this.file = file;
     }
 
@@ -23,14 +23,18 @@ public final class FlushedAsItGrows extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
-            int step = Math.min(length - done, STEP_BYTES - unflushed);
+            int step = Math.min(length - done, DiskQueue.STEP_BYTES - unflushed);
             file.write(bytes, offset + done, step);
             done += step;
             unflushed += step;
-            if (unflushed == STEP_BYTES) {
-                file.getFD().sync();
-                unflushed = 0;
+            if (unflushed == DiskQueue.STEP_BYTES) {
+                sync();
             }
         }
+    }
+
+    void sync() throws IOException {
+        disk.flush(unflushed, file.getFD()::sync);
+        unflushed = 0;
     }
 }
