@@ -4,6 +4,7 @@ import dev.shunt.codec.Codec;
 import dev.shunt.planner.Plan;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import net.jpountz.lz4.LZ4Factory;
 
 /** A step with the term in which it was decided, which is the fence. */
 public record Entry(long term, Step step) {
@@ -11,13 +12,39 @@ public record Entry(long term, Step step) {
     private static final byte COMPRESSED = 1;
     private static final byte ABRIDGED = 2;
 
+    /** The plain length, and then a block of LZ4. */
+    private static final byte LZ4 = 3;
+
+    private static final int LZ4_HEADER_BYTES = 1 + Integer.BYTES;
+
+    /** The disk writes whole pages. */
+    private static final int LEAST_LZ4_BYTES = 4 << 10;
+
     /** The beginning of a migration, whose plan lacks what the live version has. */
     public record Abridged(long term, Step.BeginMigration step, Abridgement abridgement) {}
 
-    /** A plan is large and repetitive. Rows are not worth the time. */
+    /** A plan is large and repetitive. Rows get a quicker method, as their writer waits. Every voter writes them. */
     public byte[] encode() {
         boolean compress = step instanceof Step.BeginMigration || step instanceof Step.BeginImport;
-        return compress ? framed(COMPRESSED, Codec.encodeCompressed(this)) : framed(PLAIN, Codec.encode(this));
+        return compress ? framed(COMPRESSED, Codec.encodeCompressed(this)) : quicklyCompressed(Codec.encode(this));
+    }
+
+    private static byte[] quicklyCompressed(byte[] plain) {
+        byte[] block = plain.length < LEAST_LZ4_BYTES
+                ? plain
+                : LZ4Factory.safeInstance().fastCompressor().compress(plain);
+        return block.length >= plain.length - plain.length / 8
+                ? framed(PLAIN, plain)
+                : ByteBuffer.allocate(LZ4_HEADER_BYTES + block.length)
+                        .put(LZ4)
+                        .putInt(plain.length)
+                        .put(block)
+                        .array();
+    }
+
+    /** The length of an encoded one, if its rows were not compressed. */
+    static int plainLength(byte[] bytes) {
+        return bytes[0] == LZ4 ? ByteBuffer.wrap(bytes).getInt(1) : bytes.length;
     }
 
     /** The same, but that a plan which was made from this journal leaves out what it does not change. */
@@ -39,6 +66,12 @@ public record Entry(long term, Step step) {
 
     /** A plan that was made from another version than the journal's stays incomplete. Its step is void there anyway. */
     public static Entry decode(byte[] bytes, Journal journal) {
+        if (bytes[0] == LZ4) {
+            byte[] plain = LZ4Factory.safeInstance()
+                    .fastDecompressor()
+                    .decompress(bytes, LZ4_HEADER_BYTES, plainLength(bytes));
+            return Codec.decode(plain, Entry.class);
+        }
         byte[] body = Arrays.copyOfRange(bytes, 1, bytes.length);
         if (bytes[0] == ABRIDGED) {
             Abridged entry = Codec.decodeCompressed(body, Abridged.class);

@@ -627,6 +627,11 @@ public final class Ledger implements LogApplier {
     }
 
     @Override
+    public int replayBytes(byte[] entry) {
+        return Entry.plainLength(entry);
+    }
+
+    @Override
     public synchronized Snapshot snapshot() {
         var saved = new Saved(
                 state,
@@ -645,7 +650,7 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
-        Saved saved = Codec.read(snapshot, Saved.class);
+        Saved saved = LedgerSnapshot.read(snapshot);
         state = saved.state;
         chronicle = saved.chronicle;
         setAside = saved.setAside;

@@ -9,6 +9,11 @@ public interface LogApplier {
     /** Applies a committed entry, which the leader of {@code term} appended. */
     byte[] apply(long term, byte[] entry);
 
+    /** How much a restart has to work through for an entry. That is more than its length if it is compressed. */
+    default int replayBytes(byte[] entry) {
+        return entry.length;
+    }
+
     /** Captures the state after the last applied entry. The log is trimmed behind a snapshot. */
     Snapshot snapshot();
 

@@ -208,6 +208,24 @@ class LedgerTest {
     }
 
     @Test
+    void rowsThatRepeatTakeLittleOfTheLogAndOfASnapshotAndCountInFullForAReplay() throws IOException {
+        startGeneration();
+        migrate(ORDERS, 1);
+        WritePart part = part(1, 0, "padding ".repeat(100_000), read("other", 0));
+        byte[] entry = new Entry(TERM, new Step.AcceptWrites(List.of(part))).encode();
+        ledger.apply(TERM, entry);
+        long digest = ledger.snapshot().digest();
+        var snapshot = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(snapshot);
+        restart();
+
+        assertThat(ledger.heldBytes()).isGreaterThan(800_000);
+        assertThat(ledger.snapshot().digest()).isEqualTo(digest);
+        assertThat(ledger.replayBytes(entry)).isGreaterThan(800_000);
+        assertThat(entry.length + snapshot.size()).isLessThan(20_000);
+    }
+
+    @Test
     void retainedStateIsNeverFreedUnderAPlanThatCountsOnIt() {
         startGeneration();
         migrate(ORDERS + TOTALS, 1);

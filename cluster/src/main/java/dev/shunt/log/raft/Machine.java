@@ -57,6 +57,10 @@ final class Machine extends BaseStateMachine {
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private Future<?> marking = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
+
+    /** What those entries grow by when they are decompressed. */
+    private long expansionSinceSnapshot;
+
     private long snapshotTriedAt;
     private Optional<Applied> lastApplied = Optional.empty();
     private Optional<LogEntryProto> voters;
@@ -150,6 +154,7 @@ final class Machine extends BaseStateMachine {
     private byte[] apply(LogPosition position, byte[] entry) {
         hasUnmarkedEntries = !DigestMark.is(entry);
         if (hasUnmarkedEntries) {
+            expansionSinceSnapshot += applier.replayBytes(entry) - entry.length;
             return applier.apply(position.term(), entry);
         }
         digests.take(position, applier.snapshot());
@@ -176,7 +181,9 @@ final class Machine extends BaseStateMachine {
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
     private void snapshotIfDue(LogEntryProto applied) {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-        if (writing.isDone() && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)) {
+        if (writing.isDone()
+                && bytesSinceSnapshot >= snapshotBytes
+                && bytesSinceSnapshot + expansionSinceSnapshot >= host.budget().snapshotAfterBytes()) {
             beginSnapshot();
         }
     }
@@ -184,6 +191,7 @@ final class Machine extends BaseStateMachine {
     private void beginSnapshot() {
         Applied last = lastApplied.orElseThrow();
         bytesSinceSnapshot = 0;
+        expansionSinceSnapshot = 0;
         snapshotTriedAt = last.position.index();
         LogApplier.Snapshot state = applier.snapshot();
         writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state)), writer);
