@@ -17,6 +17,17 @@ final class MappedFile {
     /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
     private static final int COLD_CALLS = 16;
 
+    /** A scan takes one block at a time. At each multiple of this it sees whether the file is in memory, and if not, has the next few strides read. */
+    private static final int STRIDE_BYTES = 64 << 10;
+
+    private static final int SCAN_AHEAD_BYTES = 4 * STRIDE_BYTES;
+
+    /** No disk brings a page in sooner. */
+    private static final long FAULT_NANOS = 20_000;
+
+    /** A part that is longer than this is always asked for as a whole. */
+    private static final int LONG_PART_BYTES = 16 << 10;
+
     private static final int CACHE_LINE_BYTES = 64;
 
     private final MemorySegment bytes;
@@ -31,6 +42,7 @@ final class MappedFile {
 
     MappedFile(Path path) throws IOException {
         bytes = Mappings.map(path);
+        Mappings.readOnlyWhatIsAsked(bytes);
     }
 
     /** As it was when it was mapped. */
@@ -50,8 +62,13 @@ final class MappedFile {
         try {
             if (count > 1) {
                 fetch(offsets, lengths, count);
+            } else {
+                scanAhead(offsets[0], lengths[0]);
             }
             for (int block = 0, next = at; block < count; next += lengths[block++]) {
+                if (lengths[block] > LONG_PART_BYTES) {
+                    Mappings.readAhead(bytes.address() + offsets[block], lengths[block]);
+                }
                 MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offsets[block], into, next, lengths[block]);
             }
             deliverFault();
@@ -60,6 +77,17 @@ final class MappedFile {
             throw new UnreadablePage();
         } finally {
             lock.unlockRead(stamp);
+        }
+    }
+
+    private void scanAhead(long offset, int length) {
+        long stride = (offset + length - 1) & -STRIDE_BYTES;
+        if (stride >= offset) {
+            long start = System.nanoTime();
+            touched += bytes.get(ValueLayout.JAVA_BYTE, stride);
+            if (System.nanoTime() - start > FAULT_NANOS) {
+                Mappings.readAhead(bytes.address() + stride, (int) Math.min(SCAN_AHEAD_BYTES, size() - stride));
+            }
         }
     }
 

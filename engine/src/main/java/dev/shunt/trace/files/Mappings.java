@@ -27,8 +27,12 @@ final class Mappings {
     private static final int FROM_END = 2;
     private static final int READABLE = 1;
     private static final int SHARED = 1;
+    private static final int RANDOM = 1;
     private static final int WILL_NEED = 3;
     private static final int NO_SUCH_FILE = 2;
+
+    /** Linux cuts advice off at the disk's own read-ahead, which is this unless it has been set. */
+    private static final int MOST_ADVISED_BYTES = 128 << 10;
 
     private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
     private static final MemoryLayout STATE = Linker.Option.captureStateLayout();
@@ -80,10 +84,18 @@ final class Mappings {
         }
     }
 
+    /** From now on a fault reads one page. It would read up to megabytes around that, and push as much out of memory. */
+    static void readOnlyWhatIsAsked(MemorySegment mapped) {
+        call(() -> (int) ADVISE.invokeExact(mapped.address(), mapped.byteSize(), RANDOM));
+    }
+
     /** Starts reading some mapped bytes from the disk. */
     static void readAhead(long address, int length) {
-        long page = address & -call(() -> (int) PAGE_SIZE.invokeExact());
-        call(() -> (int) ADVISE.invokeExact(page, address + length - page, WILL_NEED));
+        long end = address + length;
+        for (long next = address & -call(() -> (int) PAGE_SIZE.invokeExact()); next < end; next += MOST_ADVISED_BYTES) {
+            long page = next;
+            call(() -> (int) ADVISE.invokeExact(page, Math.min(end - page, MOST_ADVISED_BYTES), WILL_NEED));
+        }
     }
 
     private static long checked(Path path, MemorySegment state, Call call) throws IOException {
