@@ -8,18 +8,21 @@ final class Candidates {
     final int[] indexes;
     final int[] blocks;
     int count;
-    private final long[] lacking;
+
+    /** A long for each, which lasts for one call. */
+    final long[] scratch;
 
     Candidates(Keys keys, int capacity) {
         this.keys = keys;
         indexes = new int[capacity];
         blocks = new int[capacity];
-        lacking = new long[capacity];
+        scratch = new long[capacity];
     }
 
     /** Moves those from one place up to another that pass a filter to {@code target}, and returns where they end. */
     int filter(BloomFilter filter, int keyWidth, int from, int until, int target) {
         long[] hashes = keys.hashes(keyWidth);
+        long[] lacking = scratch;
         // Two loops, as the filter's cache misses overlap only while no store's address depends on them.
         for (int place = from; place < until; place++) {
             lacking[place] = filter.lackingBits(hashes[indexes[place]]);

@@ -4,12 +4,15 @@ import static dev.shunt.value.vector.KeyOrder.lessMask;
 
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Positions;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
  * Finds blocks by position. A block's fence is the shortest prefix of its first position that is above the block before: between
  * "carrot" and "cattle" it is "cat". The first block's fence is its whole first position, and the run's last position follows the fences.
+ * Those of a part of a run are followed by the next part's first.
  */
 final class Fences {
     /** A fence is cut off here. One of this length stands for its block's first position, which then has to be read. */
@@ -24,7 +27,7 @@ final class Fences {
     /** Each fence's eight bytes after those. */
     private final long[] words;
 
-    Fences(EncodedKeys fences, int blockCount) {
+    private Fences(EncodedKeys fences, int blockCount) {
         this.fences = fences;
         this.blockCount = blockCount;
         int differs = Arrays.mismatch(fences.get(0), fences.get(blockCount));
@@ -33,6 +36,36 @@ final class Fences {
         for (int block = 0; block < blockCount; block++) {
             words[block] = word(fences, block);
         }
+    }
+
+    /** They are stored as their lengths, and then their bytes. */
+    static Fences read(ByteReader in, byte[] written, int blockCount) {
+        var starts = new int[blockCount + 2];
+        for (int fence = 0; fence <= blockCount; fence++) {
+            starts[fence + 1] = starts[fence] + in.readVarInt();
+        }
+        byte[] bytes = Arrays.copyOfRange(written, in.position(), in.position() + starts[blockCount + 1]);
+        in.skip(bytes.length);
+        return new Fences(new EncodedKeys(bytes, starts), blockCount);
+    }
+
+    static final class Builder {
+        private final ByteWriter lengths = new ByteWriter();
+        private final ByteWriter bytes = new ByteWriter();
+
+        void add(byte[] fence, int length) {
+            lengths.writeVarLong(Math.min(length, MOST_BYTES));
+            bytes.writeBytes(fence, 0, Math.min(length, MOST_BYTES));
+        }
+
+        void write(ByteWriter out) {
+            out.writeBytes(lengths.array(), 0, lengths.size());
+            out.writeBytes(bytes.array(), 0, bytes.size());
+        }
+    }
+
+    int heapBytes() {
+        return fences.bytes().length + (Integer.BYTES + Long.BYTES) * blockCount;
     }
 
     /** Keys within the run are ordered by their words, or tie. A key is cut off as a fence is. */
@@ -56,7 +89,7 @@ final class Fences {
     }
 
     boolean mayStartWith(int block, EncodedKeys keys, int key) {
-        return block < blockCount && keys.compareShared(key, fences, block) == 0;
+        return keys.compareShared(key, fences, block) == 0;
     }
 
     /** The last block whose fence is not above a bound, or else the first. */
@@ -79,31 +112,38 @@ final class Fences {
         int until = isAfter(keys, indexes[all - 1])
                 ? Positions.first(from, all - 1, place -> isAfter(keys, indexes[place]))
                 : all;
-        int count = candidates.move(from, until, 0);
-        candidates.count = count;
-        if (count == 0) {
+        candidates.count = candidates.move(from, until, 0);
+        locate(candidates, 0, candidates.count, firstPositions);
+    }
+
+    /** The same for the candidates from one place up to another, none of which is outside. */
+    void locate(Candidates candidates, int from, int until, IntFunction<byte[]> firstPositions) {
+        if (from == until || blockCount == 1) {
+            Arrays.fill(candidates.blocks, from, until, 0);
             return;
         }
-        var wanted = new long[count];
-        for (int place = 0; place < count; place++) {
+        EncodedKeys keys = candidates.keys.encoded();
+        int[] indexes = candidates.indexes;
+        long[] wanted = candidates.scratch;
+        for (int place = from; place < until; place++) {
             wanted[place] = word(keys, indexes[place]);
         }
         int[] blocks = candidates.blocks;
-        searchInStep(wanted, blocks);
-        for (int place = 0; place < count; place++) {
+        searchInStep(wanted, blocks, from, until);
+        for (int place = from; place < until; place++) {
             if (blocks[place] + 1 < blockCount && words[blocks[place] + 1] == wanted[place]) {
                 blocks[place] = breakTie(blocks[place], keys, indexes[place], firstPositions);
             }
         }
     }
 
-    private void searchInStep(long[] wanted, int[] blocks) {
-        int first = below(wanted[0]);
-        int last = wanted.length == 1 ? first : below(wanted[wanted.length - 1]);
-        Arrays.fill(blocks, 0, wanted.length, first);
+    private void searchInStep(long[] wanted, int[] blocks, int from, int until) {
+        int first = below(wanted[from]);
+        int last = until - from == 1 ? first : below(wanted[until - 1]);
+        Arrays.fill(blocks, from, until, first);
         for (int length = last - first + 1; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
-            for (int place = 0; place < wanted.length; place++) {
+            for (int place = from; place < until; place++) {
                 blocks[place] += half & lessMask(words[blocks[place] + half], wanted[place]);
             }
         }

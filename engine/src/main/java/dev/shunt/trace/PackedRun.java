@@ -6,11 +6,10 @@ import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.work.WorkFailure;
-import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * A run as a {@link RunWriter} packed it: blocks of {@link PackedColumns}, a Bloom filter after every few hundred, and a {@link RunIndex}.
+ * A run as a {@link RunWriter} packed it: blocks of {@link PackedColumns}, a Bloom filter and an {@link IndexPage} after every few hundred, and a {@link RunIndex}.
  * Each of those is checked against its checksum every time that it is read, so damage never passes for an absent key.
  */
 public abstract class PackedRun extends Run {
@@ -54,13 +53,13 @@ public abstract class PackedRun extends Run {
 
     @Override
     public RunSummary writeTo(RunWriter.Output output) {
-        RunIndex index = index();
-        int block = 0;
-        for (StoredFilter filter : index.filters) {
-            while (block < filter.untilBlock()) {
-                copy(index.block(block++), output);
+        for (RunSegment segment : index().segments) {
+            IndexPage page = segment.page(this);
+            for (int block = page.firstBlock; block < page.untilBlock; block++) {
+                copy(page.block(block), output);
             }
-            copy(filter.extent(), output);
+            copy(segment.storedFilter, output);
+            copy(segment.storedPage, output);
         }
         copy(summary.index(), output);
         return summary;
@@ -96,6 +95,10 @@ public abstract class PackedRun extends Run {
         return index;
     }
 
+    private IndexPage pageOf(int block) {
+        return index().segmentOf(block).page(this);
+    }
+
     @Override
     byte[] firstPosition() {
         return index().fences.first();
@@ -108,13 +111,21 @@ public abstract class PackedRun extends Run {
 
     @Override
     long rowsBefore(int block) {
-        return index().rowsBefore(block);
+        return block == blockCount() ? rows() : pageOf(block).rowsBefore(block);
+    }
+
+    @Override
+    int blockOfRow(long row) {
+        RunSegment[] segments = index().segments;
+        IndexPage page =
+                segments[Positions.first(1, segments.length, each -> segments[each].rowsBefore > row) - 1].page(this);
+        return Positions.first(page.firstBlock + 1, page.untilBlock, block -> page.rowsBefore(block) > row) - 1;
     }
 
     @Override
     RunBlock block(int block, BlockBuffer buffer) {
         RunIndex index = index();
-        Extent extent = index.block(block);
+        Extent extent = pageOf(block).block(block);
         int at = buffer.allocate(extent.length());
         readChecked(extent, buffer.array(), at);
         return blockAt(index, extent, buffer.array(), at);
@@ -130,7 +141,14 @@ public abstract class PackedRun extends Run {
         RunIndex index = index();
         var offsets = new long[count];
         var lengths = new int[count];
-        index.locate(indexes, offsets, lengths);
+        var extents = new Extent[count];
+        IndexPage page = pageOf(indexes[0]);
+        for (int place = 0; place < count; place++) {
+            page = indexes[place] < page.untilBlock ? page : pageOf(indexes[place]);
+            extents[place] = page.block(indexes[place]);
+            offsets[place] = extents[place].offset();
+            lengths[place] = extents[place].length();
+        }
         int taken = 1;
         int bytes = lengths[0];
         while (taken < count && lengths[taken] <= MOST_BYTES_FETCHED - bytes) {
@@ -139,7 +157,7 @@ public abstract class PackedRun extends Run {
         int at = buffer.allocate(bytes);
         read(offsets, lengths, taken, buffer.array(), at);
         for (int block = 0; block < taken; at += lengths[block++]) {
-            Extent extent = index.block(indexes[block]);
+            Extent extent = extents[block];
             check(extent, buffer.array(), at);
             into[block] = blockAt(index, extent, buffer.array(), at);
         }
@@ -155,45 +173,64 @@ public abstract class PackedRun extends Run {
 
     @Override
     int blockOf(RowOrder order, EncodedKeys bound) {
-        return index().fences.blockOf(bound, firstPositions(order));
+        RunSegment[] segments = index().segments;
+        IndexPage page =
+                segments[segments.length == 1 ? 0 : index().fences.blockOf(bound, firstPositions(order))].page(this);
+        return page.firstBlock + page.fences.blockOf(bound, firstPositions(order, page));
     }
 
+    /** Those of the segments. */
     private IntFunction<byte[]> firstPositions(RowOrder order) {
-        return block ->
-                order.position(new PackedColumns(readChecked(index().block(block)), 0, index().commonValues), 0);
+        return segment ->
+                firstPositions(order, index().segments[segment].page(this)).apply(0);
+    }
+
+    private IntFunction<byte[]> firstPositions(RowOrder order, IndexPage page) {
+        return block -> order.position(
+                new PackedColumns(readChecked(page.block(page.firstBlock + block)), 0, index().commonValues), 0);
     }
 
     @Override
     boolean mayGoOn(int block, Keys keys, int key) {
-        return index().fences.mayStartWith(block + 1, keys.encoded(), key);
+        if (block + 1 == blockCount()) {
+            return false;
+        }
+        IndexPage page = pageOf(block + 1);
+        return page.fences.mayStartWith(block + 1 - page.firstBlock, keys.encoded(), key);
     }
 
-    /** Where one filter covers the run, only the keys that pass it are searched for among the fences. */
+    /** Only the keys that pass a segment's filter are searched for in its page, which is not even read if none does. */
     @Override
     void narrow(RowOrder order, Candidates candidates) {
         RunIndex index = index();
-        boolean filters = candidates.keys.width() >= index.keyWidth;
-        if (filters && index.filters.size() == 1) {
-            candidates.count = filter(index.filters.getFirst(), candidates, 0, candidates.count, 0);
+        boolean single = index.segments.length == 1;
+        if (single) {
+            candidates.count = filter(index.segments[0], candidates, 0, candidates.count, 0);
         }
         if (candidates.count > 0) {
             index.fences.narrow(candidates, firstPositions(order));
         }
-        if (filters && index.filters.size() > 1) {
-            int kept = 0;
-            for (int from = 0, until = 0; from < candidates.count; from = until) {
-                StoredFilter stored = filterOf(candidates.blocks[from]);
-                while (until < candidates.count && candidates.blocks[until] < stored.untilBlock()) {
-                    until++;
-                }
-                kept = filter(stored, candidates, from, until, kept);
+        int kept = 0;
+        for (int from = 0, until = 0; from < candidates.count; from = until) {
+            int number = candidates.blocks[from];
+            while (until < candidates.count && candidates.blocks[until] == number) {
+                until++;
             }
-            candidates.count = kept;
+            int first = kept;
+            kept = single ? until : filter(index.segments[number], candidates, from, until, kept);
+            if (kept > first) {
+                IndexPage page = index.segments[number].page(this);
+                page.fences.locate(candidates, first, kept, firstPositions(order, page));
+                for (int place = first; place < kept; place++) {
+                    candidates.blocks[place] += page.firstBlock;
+                }
+            }
         }
+        candidates.count = kept;
     }
 
-    private int filter(StoredFilter stored, Candidates candidates, int from, int until, int target) {
-        BloomFilter filter = stored.get(this);
+    private int filter(RunSegment segment, Candidates candidates, int from, int until, int target) {
+        BloomFilter filter = candidates.keys.width() < index().keyWidth ? null : segment.filter(this);
         return filter == null
                 ? candidates.move(from, until, target)
                 : candidates.filter(filter, index().keyWidth, from, until, target);
@@ -201,12 +238,6 @@ public abstract class PackedRun extends Run {
 
     @Override
     void countMiss(int block) {
-        filterOf(block).countMiss();
-    }
-
-    private StoredFilter filterOf(int block) {
-        List<StoredFilter> filters = index().filters;
-        return filters.get(
-                Positions.first(0, filters.size(), each -> filters.get(each).untilBlock() > block));
+        index().segmentOf(block).countMiss();
     }
 }

@@ -2,7 +2,6 @@ package dev.shunt.trace;
 
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.PositionRange;
-import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkContext;
@@ -120,7 +119,7 @@ final class RangeSplitter {
 
     private byte[] keyAt(Run run, long row) {
         buffer.clear();
-        int index = Positions.first(0, run.blockCount(), block -> run.rowsBefore(block + 1) > row);
+        int index = run.blockOfRow(row);
         order.writeLeading(keyWidth, run.block(index, buffer).columns(), (int) (row - run.rowsBefore(index)), scratch);
         return scratch.toByteArray();
     }

@@ -3,6 +3,7 @@ package dev.shunt.trace;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
@@ -60,6 +61,10 @@ public abstract class Run {
 
     /** The rows of all blocks before this one, which may be one past the last. */
     abstract long rowsBefore(int block);
+
+    int blockOfRow(long row) {
+        return Positions.first(0, blockCount(), block -> rowsBefore(block + 1) > row);
+    }
 
     /** It can be read until the buffer is cleared. */
     abstract RunBlock block(int block, BlockBuffer buffer);

@@ -1,124 +1,101 @@
 package dev.shunt.trace;
 
 import dev.shunt.batch.BatchShape;
-import dev.shunt.batch.EncodedKeys;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.ColumnPacker;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * What a {@link PackedRun} keeps on the heap once it has been read: about 40 bytes for each block.
+ * The upper level of a {@link PackedRun}'s index, and all of it that stays on the heap: about 200 bytes for each {@link IndexPage}.
  *
- * <p>It is stored as the run's width, the width of its keys, and its number of blocks; an entry for each block or filter, in the order
- * in which those lie; the last position; and each column's common values. An entry is a length, a checksum and a number of rows, which
- * is 0 for a filter. A block's entry goes on with its {@linkplain Fences fence}.
+ * <p>It is stored as the run's width, the width of its keys, its number of blocks, and the logarithm of the blocks in a page; for each page
+ * its rows, where its filter starts, and the length and checksum of that and of itself; the fence of each page's first block; and each column's common values.
  */
 final class RunIndex {
-    private static final int OFFSET = 0;
-    private static final int LENGTH_AND_CHECKSUM = 1;
-    private static final int ROWS_BEFORE = 2;
-    private static final int FIELDS = 3;
-
     final int width;
     final int keyWidth;
     final int blockCount;
-    final Fences fences;
-    final List<StoredFilter> filters = new ArrayList<>(1);
-    final Object[][] commonValues;
 
-    /** A block's fields lie together, so that a probe misses the cache once. */
-    private final long[] blocks;
+    /** They find a page as a page's own find a block. */
+    final Fences fences;
+
+    final Object[][] commonValues;
+    final RunSegment[] segments;
+    private final int pageBits;
 
     RunIndex(byte[] written) {
         var in = new ByteReader(written);
         width = in.readVarInt();
         keyWidth = in.readVarInt();
         blockCount = in.readVarInt();
-        blocks = new long[FIELDS * (blockCount + 1)];
-        var fenceBytes = new ByteWriter();
-        var fenceStarts = new int[blockCount + 2];
-        long offset = 0;
-        for (int block = 0, filtered = 0; filtered < blockCount; ) {
-            var extent = new Extent(offset, in.readVarInt(), in.readInt());
-            offset += extent.length();
-            int rows = in.readVarInt();
-            if (rows == 0) {
-                filters.add(new StoredFilter(extent, block));
-                filtered = block;
-                continue;
-            }
-            blocks[FIELDS * block + OFFSET] = extent.offset();
-            blocks[FIELDS * block + LENGTH_AND_CHECKSUM] = (long) extent.checksum() << Integer.SIZE | extent.length();
-            blocks[FIELDS * (block + 1) + ROWS_BEFORE] = blocks[FIELDS * block + ROWS_BEFORE] + rows;
-            fenceStarts[++block] = readFence(in, written, fenceBytes);
+        pageBits = in.readVarInt();
+        segments = new RunSegment[Math.ceilDiv(blockCount, 1 << pageBits)];
+        long rows = 0;
+        for (int segment = 0; segment < segments.length; segment++) {
+            long before = rows;
+            rows += in.readVarLong();
+            var filter = new Extent(in.readVarLong(), in.readVarInt(), in.readInt());
+            var page = new Extent(filter.offset() + filter.length(), in.readVarInt(), in.readInt());
+            segments[segment] = new RunSegment(segment << pageBits, before, filter, page);
         }
-        fenceStarts[blockCount + 1] = readFence(in, written, fenceBytes);
-        fences = new Fences(new EncodedKeys(fenceBytes.toByteArray(), fenceStarts), blockCount);
+        fences = Fences.read(in, written, segments.length);
         commonValues = new Object[width][];
         for (int column = 0; column < width; column++) {
             commonValues[column] = RowCodec.readRow(in);
         }
     }
 
-    private static int readFence(ByteReader in, byte[] written, ByteWriter fences) {
-        int length = in.readVarInt();
-        fences.writeBytes(written, in.position(), length);
-        in.skip(length);
-        return fences.size();
-    }
-
-    Extent block(int block) {
-        long both = blocks[FIELDS * block + LENGTH_AND_CHECKSUM];
-        return new Extent(blocks[FIELDS * block + OFFSET], (int) both, (int) (both >>> Integer.SIZE));
-    }
-
-    /** For as many blocks as there is room for. */
-    void locate(int[] indexes, long[] offsets, int[] lengths) {
-        for (int place = 0; place < offsets.length; place++) {
-            offsets[place] = blocks[FIELDS * indexes[place] + OFFSET];
-            lengths[place] = (int) blocks[FIELDS * indexes[place] + LENGTH_AND_CHECKSUM];
-        }
-    }
-
-    long rowsBefore(int block) {
-        return blocks[FIELDS * block + ROWS_BEFORE];
+    RunSegment segmentOf(int block) {
+        return segments[block >>> pageBits];
     }
 
     static final class Builder {
+        private final int pageBits;
         private final ByteWriter entries = new ByteWriter();
+        private final Fences.Builder fences = new Fences.Builder();
+        private IndexPage.Builder page;
         private int blockCount;
 
+        Builder(int mostBlocksInPage) {
+            pageBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(mostBlocksInPage));
+        }
+
         void addBlock(Extent extent, int rows, byte[] fence, int fenceLength) {
-            add(extent, rows);
-            addFence(fence, fenceLength);
+            if (page == null) {
+                page = new IndexPage.Builder(extent.offset());
+                fences.add(fence, fenceLength);
+            }
+            page.add(extent, rows, fence, fenceLength);
             blockCount++;
         }
 
-        /** It covers the blocks since the last. */
-        void addFilter(Extent extent) {
-            add(extent, 0);
+        boolean isPageFull() {
+            return page != null && blockCount % (1 << pageBits) == 0;
         }
 
-        private void add(Extent extent, int rows) {
-            entries.writeVarLong(extent.length());
-            entries.writeInt(extent.checksum());
-            entries.writeVarLong(rows);
+        /** @param end the next block's fence, or else the run's last position */
+        void writePage(byte[] end, int endLength, ByteWriter out) {
+            page.write(end, endLength, out);
         }
 
-        private void addFence(byte[] fence, int length) {
-            entries.writeVarLong(Math.min(length, Fences.MOST_BYTES));
-            entries.writeBytes(fence, 0, Math.min(length, Fences.MOST_BYTES));
+        /** For the page that has just been written. */
+        void endSegment(Extent filter, Extent written) {
+            entries.writeVarLong(page.rows());
+            entries.writeVarLong(filter.offset());
+            filter.writeLengthAndChecksum(entries);
+            written.writeLengthAndChecksum(entries);
+            page = null;
         }
 
         void write(BatchShape shape, ByteWriter lastPosition, ColumnPacker packer, ByteWriter out) {
-            addFence(lastPosition.array(), lastPosition.size());
+            fences.add(lastPosition.array(), lastPosition.size());
             out.writeVarLong(shape.width());
             out.writeVarLong(shape.keyWidth());
             out.writeVarLong(blockCount);
+            out.writeVarLong(pageBits);
             out.writeBytes(entries.array(), 0, entries.size());
+            fences.write(out);
             for (int column = 0; column < shape.width(); column++) {
                 RowCodec.writeRow(out, packer.commonValues(column));
             }

@@ -24,7 +24,7 @@ public final class RunWriter {
     /** Rows that take more of the heap than this are never in one block, however few they are. */
     private static final int MOST_BLOCK_HEAP_BYTES = 96 << 10;
 
-    private static final int BLOCKS_PER_FILTER = 512;
+    private static final int BLOCKS_PER_SEGMENT = 512;
 
     public interface Output {
         void append(byte[] bytes, int offset, int length);
@@ -34,7 +34,7 @@ public final class RunWriter {
     private final Sizes sizes;
     private final Output output;
     private final ColumnPacker packer;
-    private final RunIndex.Builder index = new RunIndex.Builder();
+    private final RunIndex.Builder index;
     private final ByteWriter packed = new ByteWriter(1024);
     private final ByteWriter before = new ByteWriter();
     private final ByteWriter after = new ByteWriter();
@@ -46,7 +46,6 @@ public final class RunWriter {
     private long[] hashes = {};
 
     private int hashCount;
-    private int unfilteredBlocks;
     private int blockRows = MOST_BLOCK_ROWS / 2;
     private WeightedBatch last;
     private int lastRow;
@@ -58,6 +57,7 @@ public final class RunWriter {
         this.shape = shape;
         this.sizes = sizes;
         this.output = output;
+        index = new RunIndex.Builder(Math.min(BLOCKS_PER_SEGMENT, sizes.blockRows()));
         packer = ColumnPacker.ofSeries(shape.width() + 1);
     }
 
@@ -86,8 +86,7 @@ public final class RunWriter {
         for (int from = 0; from < batch.size(); ) {
             int left = batch.size() - from;
             int until = from + Math.ceilDiv(left, Math.ceilDiv(left, Math.min(most, blockRows)));
-            writeBlock(batch, from, until);
-            remember(ofRow, from, until);
+            writeBlock(batch, ofRow, from, until);
             from = until;
         }
         rows += batch.size();
@@ -97,16 +96,17 @@ public final class RunWriter {
         waitingBytes = 0;
     }
 
-    private void writeBlock(WeightedBatch batch, int from, int until) {
+    private void writeBlock(WeightedBatch batch, long[] ofRow, int from, int until) {
         int fenceLength = encodeFence(batch, from);
-        // A key after a fence that was cut short is looked for from the block before, in that one's filter.
-        if (unfilteredBlocks >= Math.min(BLOCKS_PER_FILTER, sizes.blockRows()) && fenceLength < Fences.MOST_BYTES) {
-            writeFilter();
+        if (index.isPageFull()) {
+            // A key after a fence that was cut short is looked for from the block before, in that one's filter.
+            remember(ofRow, from, from + 1);
+            endSegment(fenceLength);
         }
         packer.pack(from, until, packed);
         blockRows = Math.clamp((long) BLOCK_BYTES * (until - from) / packed.size(), LEAST_BLOCK_ROWS, MOST_BLOCK_ROWS);
         index.addBlock(flush(), until - from, after.array(), fenceLength);
-        unfilteredBlocks++;
+        remember(ofRow, from, until);
         last = batch;
         lastRow = until - 1;
     }
@@ -139,11 +139,13 @@ public final class RunWriter {
         }
     }
 
-    private void writeFilter() {
+    /** So many bytes of {@link #after} are the fence that follows it. */
+    private void endSegment(int fenceLength) {
         new BloomFilter(hashes, hashCount).write(packed);
-        index.addFilter(flush());
+        Extent filter = flush();
+        index.writePage(after.array(), fenceLength, packed);
+        index.endSegment(filter, flush());
         hashCount = 0;
-        unfilteredBlocks = 0;
     }
 
     private Extent flush() {
@@ -159,8 +161,8 @@ public final class RunWriter {
             writeWaiting();
         }
         if (last != null) {
-            writeFilter();
             shape.order().write(last, lastRow, after);
+            endSegment(after.size());
         }
         index.write(shape, after, packer, packed);
         Extent written = flush();

@@ -224,6 +224,32 @@ class TraceTest {
     }
 
     @Test
+    void aLookupReadsOnlyItsOwnPartOfTheIndex() {
+        work = WorkContext.ofNode(64 << 20, new Sizes(1024, 32, 1 << 16, 4));
+        Trace trace = BytesRun.packed(Trace.empty(TABLE).insert(numbered(0, 200_000, 1), work));
+
+        assertThat(Batches.rows(trace.lookup(ids(123_456, 123_457), Batches.allColumns(), work)))
+                .containsExactly(Weighted.of(1, 123_456L, "row 123456"));
+        assertThat(((BytesRun) trace.runs().getFirst()).bytesRead).isLessThan(10_000);
+    }
+
+    @Test
+    void keysThatAreLongerThanAFenceAreFoundAtTheStartOfASegment() {
+        work = WorkContext.ofNode(64 << 20, new Sizes(8, 2, 8, 4));
+        var shape = new BatchShape(RowOrder.byKey(2), 2, 1, new Combine.AddWeights());
+        List<Weighted> rows = LongStream.range(100, 200)
+                .mapToObj(id -> Weighted.of(1, "x".repeat(Fences.MOST_BYTES) + id, id))
+                .toList();
+        Trace trace = BytesRun.packed(Trace.empty(shape).insert(Batches.of(rows), work));
+
+        for (Weighted row : rows) {
+            Keys key = Keys.ofSorted(shape.order(), 1, Batches.of(List.of(row)));
+            assertThat(Batches.rows(trace.lookup(key, Batches.allColumns(), work)))
+                    .containsExactly(row);
+        }
+    }
+
+    @Test
     void theFirstRowOfAHotKeyCostsAFewRowsAndRetractedOnesAreHeldAgainstTheirRun() {
         var shape = new BatchShape(RowOrder.byKey(2), 2, 0, new Combine.AddWeights());
         Trace trace = BytesRun.packed(Trace.empty(shape).insert(numbered(0, 9000, 1), work))
