@@ -35,11 +35,16 @@ async function logIn(user, password) {
 
 const scenarios = {
   async browse() {
+    const sampled = [];
+    page.on('request', (request) => {
+      if (request.url().endsWith('/sizes') || request.postDataJSON()?.keys) sampled.push(request.postDataJSON());
+    });
     await page.goto(url);
     await page.click(box('by_shop'));
     assert.deepEqual(await drawn(), ['big_shops', 'by_shop', 'sale', 'sale_count', 'turnover']);
     await see(box('sale_count', '.faded'));
     await see('aside .facts', /Rows, about\s*[1-9]/);
+    await see('aside .stores', /groups.*[1-9].* rows?, .*B, .*CPU/);
     await see('aside pre', '<img src=x>');
     assert.equal(await page.locator('aside img').count(), 0);
 
@@ -50,6 +55,11 @@ const scenarios = {
     await see(box('sale'), 'amount');
     assert.deepEqual(await page.locator('.trace a').allTextContents(), ['by_shop.total', 'sale.amount']);
     assert.deepEqual(await drawn(), ['big_shops', 'by_shop', 'sale']);
+
+    await page.click('.segments >> text=Size');
+    await see(box('turnover'), /\d k?B|no store/);
+    await see(box('sale'), /[1-9][\d.]* [kM]?B/);
+    assert.ok(sampled.length > 0 && sampled.every(({ relation }) => relation), 'only what is selected is sampled');
 
     await page.click('nav >> text=Cluster');
     await see('tbody tr', 'coordinator');

@@ -48,6 +48,7 @@ class GrantsIT {
             CREATE TABLE events (note TEXT);
             CREATE INDEX ON staff (name);
             CREATE VIEW directory WITH (changelog = '1 hour') AS SELECT id, name FROM staff WHERE listed;
+            CREATE VIEW newest AS SELECT name, max(id) AS id FROM staff GROUP BY name;
             CREATE VIEW marts.codes AS SELECT sum(code::int) AS total FROM staff;
             """;
     private static final String GRANTS = """
@@ -134,6 +135,31 @@ class GrantsIT {
         try (Connection app = connect("app")) {
             assertThat(rows(app, "SHOW TABLES")).isEmpty();
             assertThat(outcome(app, "TABLE directory")).isEqualTo(DENIED);
+        }
+    }
+
+    @Test
+    void aStoreShowsItsCostsAndItsHeaviestKeyToWhoeverMayReadThat() throws SQLException {
+        String store = "SELECT %s FROM shunt.stores WHERE views = '{newest}'";
+        execute(
+                admin,
+                "INSERT INTO staff SELECT n, CASE WHEN n < 1100 THEN 'hot' ELSE n::text END, '0', false FROM generate_series(100, 2099) n; FLUSH");
+        try {
+            assertThat(rows(
+                            admin,
+                            store.formatted(
+                                    "kind, rows >= 3000, bytes > 0, heaviest_key, heaviest_key_rows, cpu_seconds > 0")))
+                    .isEqualTo("groups with min/max,t,t,(hot),1000,t");
+            assertThat(rows(admin, "SELECT rows >= 2000, cpu_seconds > 0 FROM shunt.stores WHERE views = '{staff}'"))
+                    .isEqualTo("t,t");
+            assertThat(rows(ana, store.formatted("kind"))).isEmpty();
+
+            apply(GRAPH + "GRANT SELECT ON newest TO ana");
+            assertThat(rows(ana, store.formatted("heaviest_key IS NULL"))).isEqualTo("t");
+            apply(GRAPH + "GRANT SELECT ON newest, staff TO ana");
+            assertThat(rows(ana, store.formatted("heaviest_key"))).isEqualTo("(hot)");
+        } finally {
+            execute(admin, "DELETE FROM staff WHERE id >= 100; FLUSH");
         }
     }
 

@@ -24,8 +24,13 @@ public interface StatusApi {
     /** The one to poll. */
     Procedure<Vitals.Request, Vitals> VITALS = new Procedure<>("vitals", Role.READ, Vitals.Request.class, Vitals.class);
 
-    /** Samples every store, so do not poll it often. */
-    Procedure<Procedure.Empty, Sizes> SIZES = new Procedure<>("sizes", Role.READ, Procedure.Empty.class, Sizes.class);
+    /** Without a relation it samples every store, so do not poll it often. */
+    Procedure<SizesRequest, Sizes> SIZES = new Procedure<>("sizes", Role.READ, SizesRequest.class, Sizes.class);
+
+    Procedure<StoreCosts.Request, StoreCosts> STORES =
+            new Procedure<>("stores", Role.READ, StoreCosts.Request.class, StoreCosts.class);
+
+    record SizesRequest(Optional<String> relation) {}
 
     /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator.
      * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up.

@@ -19,6 +19,7 @@ import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.estimate.sample.StoreUsage;
 import dev.shunt.health.Capacity;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
@@ -61,6 +62,9 @@ public interface ToWorker {
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     Endpoint<GrantScans, Void> GRANT_SCANS = new Endpoint<>("grant-scans", GrantScans.class, Void.class);
+
+    Endpoint<MeasureStores, StoresMeasured> MEASURE_STORES =
+            new Endpoint<>("measure-stores", MeasureStores.class, StoresMeasured.class);
     Endpoint<ExpectDataflow, Void> EXPECT_DATAFLOW =
             new Endpoint<>("expect-dataflow", ExpectDataflow.class, Void.class);
     Endpoint<WatchBuilds, BuildStatus> WATCH_BUILDS =
@@ -221,6 +225,11 @@ public interface ToWorker {
 
     /** Lets each shard scan so many more rows for its backfills. */
     record GrantScans(Fence fence, long generation, ScanGrant scans) {}
+
+    record MeasureStores(List<StoreId> stores, boolean keys) {}
+
+    /** On all the shards that one node leads, of which there are so many. */
+    record StoresMeasured(int shards, Map<StoreId, StoreUsage> stores) {}
 
     /** Only a hint, so that the node can compile what a {@link RunEpoch} is likely to bring. */
     record ExpectDataflow(Fence fence, long generation, byte[] dataflow) {}

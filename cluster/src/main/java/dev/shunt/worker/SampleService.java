@@ -2,9 +2,12 @@ package dev.shunt.worker;
 
 import dev.shunt.batch.Sizes;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.StoreTimes;
+import dev.shunt.estimate.sample.HeavyKey;
 import dev.shunt.estimate.sample.KeyHistogram;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.estimate.sample.StoreUsage;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.StorageException;
@@ -12,21 +15,29 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** Samples stores, and counts their keys, for the coordinator's estimates. Any recent state will do, so it pins none. */
+/** Samples stores, and counts their keys, for the coordinator's estimates and reports. Any recent state will do, so it pins none. */
 final class SampleService {
+    /** A heavy key makes its shard one of the fullest, so the others are not searched for one. */
+    private static final int SHARDS_PROBED = 2;
+
     private final EpochStates epochs;
+    private final StoreTimes times;
     private final Executor threads;
 
-    SampleService(EpochStates epochs, Executor threads) {
+    SampleService(EpochStates epochs, StoreTimes times, Executor threads) {
+        this.times = times;
         this.epochs = epochs;
         this.threads = threads;
     }
@@ -34,6 +45,37 @@ final class SampleService {
     void serve(Transport transport) {
         transport.serve(ToWorker.SAMPLE, (_, request) -> sample(request));
         transport.serve(ToWorker.COUNT_KEYS, (_, scan) -> count(scan));
+        transport.serve(
+                ToWorker.MEASURE_STORES,
+                (_, request) -> CompletableFuture.supplyAsync(
+                                () -> new TreeSet<>(epochs.newest().shards()), threads)
+                        .thenCompose(shards -> measure(request, shards)));
+    }
+
+    /** One store follows another, each as a task of its own, so that it takes one thread and readers take turns with it. */
+    private CompletableFuture<ToWorker.StoresMeasured> measure(ToWorker.MeasureStores request, Set<ShardId> shards) {
+        var usages = new LinkedHashMap<StoreId, StoreUsage>();
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (StoreId store : request.stores()) {
+            done = done.thenRunAsync(() -> usages.put(store, measure(store, shards, request.keys())), threads);
+        }
+        return done.thenApply(_ -> new ToWorker.StoresMeasured(shards.size(), usages));
+    }
+
+    private StoreUsage measure(StoreId store, Set<ShardId> shards, boolean keys) {
+        var byShard = new TreeMap<ShardId, StoreUsage>();
+        shards.forEach(shard -> byShard.put(shard, inNewestState(shard, state -> state.usage(shard, store))));
+        Optional<HeavyKey> heaviest = shards.stream()
+                .sorted(Comparator.comparingLong(shard -> -byShard.get(shard).rows()))
+                .limit(keys ? SHARDS_PROBED : 0)
+                .flatMap(shard -> inNewestState(shard, state -> state.heaviestKey(shard, store, newWork())).stream())
+                .max(HeavyKey.BY_ROWS);
+        return byShard.values().stream().reduce(new StoreUsage(0, 0, times.nanosOf(store), heaviest), StoreUsage::plus);
+    }
+
+    private static WorkContext newWork() {
+        return WorkContext.ofNode(Runtime.getRuntime().maxMemory() / 8, Sizes.STANDARD)
+                .child("sampling such long rows", Long.MAX_VALUE);
     }
 
     private CompletableFuture<ToWorker.KeysCounted> count(KeyScan scan) {
@@ -72,8 +114,7 @@ final class SampleService {
     }
 
     private CompletableFuture<ToWorker.Samples> sample(ToWorker.TakeSamples request) {
-        WorkContext work = WorkContext.ofNode(Runtime.getRuntime().maxMemory() / 8, Sizes.STANDARD)
-                .child("sampling such long rows", Long.MAX_VALUE);
+        WorkContext work = newWork();
         return CompletableFuture.supplyAsync(() -> new TreeSet<>(epochs.newest().shards()), threads)
                 .thenCompose(shards -> Futures.all(shards.stream()
                         .map(shard -> CompletableFuture.supplyAsync(

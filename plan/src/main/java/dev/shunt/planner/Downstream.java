@@ -73,6 +73,11 @@ public final class Downstream {
                 .toList();
     }
 
+    /** These stores, and all that feed them, however indirectly. */
+    public static Set<StoreId> withOrigins(Collection<StoreId> stores, Dataflow dataflow) {
+        return new Upkeep(dataflow).upstreamOf(stores);
+    }
+
     /** The stores that it is computed from, or starts as a fork of. */
     public static Stream<StoreId> originsOf(Store store) {
         return store instanceof Store.Derived derived

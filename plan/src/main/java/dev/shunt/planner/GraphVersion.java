@@ -10,12 +10,14 @@ import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.Pruning;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,6 +58,19 @@ public record GraphVersion(
                 }
             });
         } while (found.size() > known);
+        return found;
+    }
+
+    /** All that a view reads, however indirectly. */
+    public Set<String> ancestorsOf(String name) {
+        var found = new TreeSet<String>();
+        var open = new ArrayDeque<>(List.of(name));
+        while (!open.isEmpty()) {
+            Stream.ofNullable(views.get(open.remove()))
+                    .flatMap(view -> view.inputs().stream())
+                    .filter(found::add)
+                    .forEach(open::add);
+        }
         return found;
     }
 

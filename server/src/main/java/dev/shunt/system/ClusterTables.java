@@ -4,9 +4,13 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.Status;
+import dev.shunt.admin.StoreCosts;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableWork;
 import dev.shunt.database.Database;
+import dev.shunt.estimate.sample.HeavyKey;
+import dev.shunt.estimate.sample.StoreUsage;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
@@ -14,7 +18,9 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The rows of the tables in {@code shunt.sql}. Those about the cluster are as of now, and not of the snapshot. */
@@ -33,9 +39,11 @@ record ClusterTables(
                         .map(relation -> row(relation.name(), relation.path(), relation.sql()));
             case "shunt.freshness" -> freshness(askForAnyone(StatusApi.STATUS));
             case "shunt.sizes" ->
-                askForAnyone(StatusApi.SIZES).relations().stream()
+                StatusApi.SIZES.call(unguarded, new StatusApi.SizesRequest(Optional.empty())).relations().stream()
                         .filter(size -> viewer.reads(size.name()))
                         .map(size -> row(size.name(), size.rows(), size.bytes()));
+            case "shunt.stores" ->
+                stores(StatusApi.STORES.call(unguarded, new StoreCosts.Request(Optional.empty(), true)));
             case "shunt.settings" ->
                 session.settings().stream()
                         .map(setting -> row(setting.name(), setting.value(), setting.initialValue()));
@@ -107,6 +115,31 @@ record ClusterTables(
                                 status.publishedPoint(),
                                 status.lagSecondsOf(name),
                                 Optional.empty())));
+    }
+
+    private Stream<Object[]> stores(StoreCosts costs) {
+        return costs.stores().stream()
+                .filter(cost -> viewer.readsAll() || cost.relations().stream().anyMatch(viewer::reads))
+                .map(cost -> store(cost, costs.ancestors()));
+    }
+
+    /** A key is made of a view's inputs, and need not be among its own rows or columns. */
+    private Object[] store(StoreCosts.Cost cost, Map<String, Set<String>> ancestors) {
+        List<String> owners = cost.relations().stream().filter(viewer::reads).toList();
+        StoreUsage usage = cost.usage();
+        Optional<HeavyKey> key = usage.heaviest()
+                .filter(_ -> viewer.readsAll()
+                        || owners.stream()
+                                .anyMatch(owner -> ancestors.get(owner).stream().allMatch(viewer::reads)));
+        return row(
+                cost.store(),
+                cost.kind(),
+                new ArrayValue(List.copyOf(owners)),
+                usage.rows(),
+                usage.bytes(),
+                key.map(HeavyKey::text),
+                key.map(HeavyKey::rows),
+                usage.nanos() / 1e9);
     }
 
     private static String stateOf(String name, Status status) {

@@ -23,6 +23,10 @@ CREATE TABLE "shunt.freshness" (
 
 CREATE TABLE "shunt.sizes" (name TEXT PRIMARY KEY, estimated_rows BIGINT, estimated_bytes BIGINT);
 
+CREATE TABLE "shunt.stores" (
+  store INT PRIMARY KEY, kind TEXT, views TEXT[], rows BIGINT, bytes BIGINT, heaviest_key TEXT, heaviest_key_rows BIGINT,
+  cpu_seconds DOUBLE PRECISION);
+
 CREATE TABLE "shunt.nodes" (
   node INT PRIMARY KEY, host TEXT, address TEXT, standing TEXT, up BOOLEAN, coordinator BOOLEAN, seat BOOLEAN,
   shards_led INT, replicas INT, replicas_behind INT, membership_state TEXT, voter BOOLEAN);

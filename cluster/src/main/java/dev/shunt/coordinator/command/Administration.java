@@ -48,7 +48,8 @@ public final class Administration {
         serveSources();
         serveAtOnce(StatusApi.STATUS, _ -> monitor.status());
         serveAtOnce(StatusApi.VITALS, monitor::vitals);
-        serve(StatusApi.SIZES, _ -> explanations.sizes());
+        serve(StatusApi.SIZES, request -> explanations.sizes(request.relation()));
+        serve(StatusApi.STORES, new CostReporter(term)::report);
         serve(MembershipApi.ADD_NODE, membership::add);
         serve(MembershipApi.DRAIN, request -> membership.drain(request.node()));
         serve(MembershipApi.UPGRADE, upgrades::run);

@@ -67,8 +67,8 @@ public final class Explanations {
                 : reply;
     }
 
-    public CompletableFuture<Sizes> sizes() {
-        var census = new Census(term.state().journal().live());
+    public CompletableFuture<Sizes> sizes(Optional<String> relation) {
+        var census = new Census(term.state().journal().live(), relation);
         return surveyor.survey(census.stores(), census.depth(term.shape().shardCount()))
                 .thenApplyAsync(survey -> census.sizes(survey.observations()), background);
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 
 /**
@@ -43,6 +44,7 @@ public final class EpochGuard implements AutoCloseable {
     final WorkContext buffers;
 
     private final Map<List<StoreId>, Account> accounts = new ConcurrentHashMap<>();
+    private final Map<List<StoreId>, LongAdder> nanos = new ConcurrentHashMap<>();
     private final Map<ShardId, TimeSheet> sheets;
     private final AtomicLong excessSteps = new AtomicLong();
 
@@ -77,6 +79,7 @@ public final class EpochGuard implements AutoCloseable {
     public void close() {
         abandoned = true;
         whole.close();
+        node.times().add(nanos);
     }
 
     void checkNotAbandoned() {
@@ -94,8 +97,13 @@ public final class EpochGuard implements AutoCloseable {
         return failure.get();
     }
 
+    /** It is only reported, and limits nothing. */
+    LongAdder timeOf(List<StoreId> stores) {
+        return nanos.computeIfAbsent(stores, _ -> new LongAdder());
+    }
+
     Account accountOf(List<StoreId> stores) {
-        return accounts.computeIfAbsent(stores, _ -> new Account());
+        return accounts.computeIfAbsent(stores, _ -> new Account(timeOf(stores)));
     }
 
     /** Blames those that hold the most, with what some stores have just been refused. */
@@ -131,6 +139,12 @@ public final class EpochGuard implements AutoCloseable {
     final class Account {
         private final AtomicLong steps = new AtomicLong();
         final WorkContext memory = held.child("a store", Long.MAX_VALUE);
+
+        final LongAdder time;
+
+        Account(LongAdder time) {
+            this.time = time;
+        }
 
         void addSteps(long more) {
             checkNotAbandoned();

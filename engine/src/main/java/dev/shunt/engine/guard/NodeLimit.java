@@ -11,19 +11,25 @@ import java.time.Duration;
  * @param rowTime the processor time for one row outside an epoch, where nobody waits for it
  */
 public record NodeLimit(
-        long bytes, Duration epochTime, Duration rowTime, ThreadMeter meter, Trail trail, ExtraWork extraWork) {
+        long bytes,
+        Duration epochTime,
+        Duration rowTime,
+        ThreadMeter meter,
+        Trail trail,
+        ExtraWork extraWork,
+        StoreTimes times) {
     public static final NodeLimit NONE = of(Long.MAX_VALUE, ThreadMeter.NONE);
 
     public NodeLimit(long bytes, Duration epochTime, Duration rowTime, ThreadMeter meter) {
-        this(bytes, epochTime, rowTime, meter, Trail.NONE, ExtraWork.NONE);
+        this(bytes, epochTime, rowTime, meter, Trail.NONE, ExtraWork.NONE, new StoreTimes(System::nanoTime));
     }
 
     public NodeLimit leaving(Trail other) {
-        return new NodeLimit(bytes, epochTime, rowTime, meter, other, extraWork);
+        return new NodeLimit(bytes, epochTime, rowTime, meter, other, extraWork, times);
     }
 
     public NodeLimit counting(ExtraWork other) {
-        return new NodeLimit(bytes, epochTime, rowTime, meter, trail, other);
+        return new NodeLimit(bytes, epochTime, rowTime, meter, trail, other, times);
     }
 
     /** Two such epochs and their replays still leave the other views fresh. */

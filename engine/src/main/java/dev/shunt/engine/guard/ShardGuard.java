@@ -41,6 +41,8 @@ public final class ShardGuard implements WorkMonitor {
     private Share current;
     private boolean interrupted;
     private long spentNanos;
+    private long turnBeganAt;
+    private long spentBeforeTurn;
 
     /** Among many readers one stray sample is enough for a share of the blame. */
     private boolean timesEachTurn;
@@ -76,6 +78,16 @@ public final class ShardGuard implements WorkMonitor {
         return epoch.whole;
     }
 
+    /** Runs a table's own work, which is {@link #unlimited}, and only timed. */
+    public void runTable(StoreId table, Consumer<WorkContext> work) {
+        stopwatch.resume();
+        long start = System.nanoTime();
+        work.accept(unlimited());
+        long elapsed = System.nanoTime() - start;
+        epoch.timeOf(List.of(table))
+                .add(processorTime(elapsed, elapsed < Stopwatch.NANOS_BETWEEN_SAMPLES ? 0 : stopwatch.exactLap()));
+    }
+
     /** For memory that its user can do without. */
     public WorkContext buffers() {
         return epoch.buffers;
@@ -91,6 +103,7 @@ public final class ShardGuard implements WorkMonitor {
         Share outer = current;
         if (outer == null) {
             stopwatch.resume();
+            beginTurn(System.nanoTime());
         } else {
             endTurn();
         }
@@ -274,6 +287,19 @@ public final class ShardGuard implements WorkMonitor {
 
     private void endTurn() {
         chargeTime(timesEachTurn ? stopwatch.exactLap() : stopwatch.lap());
+        long now = System.nanoTime();
+        current.account.time.add(processorTime(now - turnBeganAt, spentNanos - spentBeforeTurn));
+        beginTurn(now);
+    }
+
+    private void beginTurn(long now) {
+        turnBeganAt = now;
+        spentBeforeTurn = spentNanos;
+    }
+
+    /** A short turn may have no sample, but then it has hardly waited for a core either. */
+    private static long processorTime(long elapsed, long sampled) {
+        return elapsed < Stopwatch.NANOS_BETWEEN_SAMPLES ? elapsed : Math.min(elapsed, sampled);
     }
 
     private void chargeTime() {

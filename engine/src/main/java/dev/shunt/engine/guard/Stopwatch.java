@@ -5,7 +5,7 @@ package dev.shunt.engine.guard;
  * all the time since the last sample goes to whatever is running then, as in a profiler.
  */
 final class Stopwatch {
-    private static final long NANOS_BETWEEN_SAMPLES = 2_000_000;
+    static final long NANOS_BETWEEN_SAMPLES = 2_000_000;
     private static final int TICKS_BETWEEN_LOOKS = 8;
 
     private final ThreadMeter meter;

@@ -79,9 +79,9 @@ public final class ShardEpoch {
     public void runTables(ShardWrites writes) {
         writes.forEach((id, own) -> {
             if (program.node(id) instanceof StoreNode.Table table) {
-                WorkContext work = guard.unlimited();
+
                 rowsChanged += own.size();
-                apply(table, table.operator().additions(own, work), weigher(table), work);
+                guard.runTable(id, work -> apply(table, table.operator().additions(own, work), weigher(table), work));
             }
         });
         runSources(0);

@@ -1,7 +1,7 @@
 import { h } from '../lib/dom.js';
 import { facts, section } from '../lib/parts.js';
 import { graphLink } from '../lib/route.js';
-import { amount, bytes, count, duration } from '../lib/words.js';
+import { amount, bytes, cores, count, duration } from '../lib/words.js';
 import { kindOf } from '../model/progress.js';
 import { classTag } from '../migration/labels.js';
 import { diffBlock, sqlBlock } from './sql.js';
@@ -21,6 +21,7 @@ export function relationPanel(cluster, { relation, column, migration }) {
       h('p', {}, classTag(kindOf(change)), ' ', change.reason),
       change.obstacle !== '' && h('p.quiet', {}, `Not cheaper: ${change.obstacle}`),
       effect?.diff.length > 0 && diffBlock(effect.diff)),
+    storeList(cluster.sizeOf(name)?.stores ?? [], name),
     section('Columns', h('ul.columns', {}, relation.columns.map((each) =>
       columnRow(graph, { relation: name, column: each.name }, each.type, each.name === column, effect)))),
     relationLinks('Reads', relation.inputs),
@@ -32,12 +33,20 @@ export function relationPanel(cluster, { relation, column, migration }) {
 function vitals(cluster, name) {
   const { stopped, seconds } = cluster.lagOf(name);
   const size = cluster.sizeOf(name);
-  const stored = size?.bytes > 0 || size?.rows === 0;
+  const stored = size?.stores.reduce((sum, { usage }) => sum + usage.bytes, 0);
   const failure = cluster.failureOf(name);
   return facts(
     failure ? ['Failed', failure.reason] : [stopped ? 'Catching up' : 'Lag', duration(seconds)],
     ['Rows, about', size ? amount(size.rows) : '…'],
-    ['Stored', !size ? '…' : stored ? bytes(size.bytes) : 'nothing']);
+    ['Stored', !size ? '…' : size.stores.length > 0 ? bytes(stored) : 'nothing']);
+}
+
+function storeList(stores, name) {
+  const item = ({ kind, relations, usage }) => h('li', {},
+    h('div', {}, h('b', {}, kind), h('span', {}, `${count(usage.rows, 'row')}, ${bytes(usage.bytes)}, ${cores(usage.nanos)}`)),
+    usage.heaviest?.rows > 1 && h('p.quiet', {}, `Heaviest key ${usage.heaviest.text}, with ${count(usage.heaviest.rows, 'row')}`),
+    relations.length > 1 && h('p.quiet', {}, `Shared with ${relations.filter((other) => other !== name).join(', ')}`));
+  return stores.length > 0 && section('Stores', h('ul.stores', {}, stores.toSorted((a, b) => b.usage.bytes - a.usage.bytes).map(item)));
 }
 
 function columnRow(graph, column, type, selected, effect) {

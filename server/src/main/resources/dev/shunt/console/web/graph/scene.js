@@ -1,9 +1,13 @@
 // Chooses what the canvas draws. Hundreds of views cannot all be read at once, so each scope gets a layout of its own.
+import { bytes, cores } from '../lib/words.js';
 import { progressOf } from '../model/progress.js';
 import { fold, folderLook, foldersAround, hasFolders } from './folders.js';
 
 /** With more boxes than this, each has only one line. */
 const MOST_ROOMY_BOXES = 60;
+
+/** The scopes that draw the whole graph by what each box costs. */
+const COSTS = { size: { measure: 'bytes', words: bytes }, cpu: { measure: 'nanos', words: cores } };
 
 const ACTIONS = { create: 'new, ', alter: 'edited, ' };
 
@@ -14,6 +18,8 @@ export function scopesOf(graph, { migration, relation, chosen }) {
   return [
     folded && { name: 'folders', title: 'Folders', usual: !working },
     { name: 'all', title: 'Whole graph', usual: !working },
+    { name: 'size', title: 'Size' },
+    { name: 'cpu', title: 'CPU' },
     migration && { name: 'migration', title: `Migration ${migration.id}`, usual: true },
     relation && { name: 'near', title: 'Neighbours' },
     relation && { name: 'lineage', title: 'Lineage' },
@@ -30,11 +36,13 @@ export function sceneOf(cluster, focus, scope) {
   const positions = new Map(relations.map(({ name }, position) => [name, position]));
   const changes = new Map(focus.migration?.tables.map((change) => [change.name, change]));
   const roomy = relations.length <= MOST_ROOMY_BOXES;
+  const costLook = Object.hasOwn(COSTS, scope) && costLookOf(cluster, COSTS[scope]);
 
   const boxes = relations.map(({ name, view }) => ({
     name,
     ...look(cluster, focus.migration, changes.get(name), view),
     ...(focus.column && lineage.has(name) && { caption: lineage.get(name).join(', '), wide: scope === 'lineage' }),
+    ...(costLook && costLook(name)),
     selected: name === focus.relation?.name,
     faded: Boolean(lineage) && !lineage.has(name),
   }));
@@ -43,6 +51,14 @@ export function sceneOf(cluster, focus, scope) {
     .filter((input) => positions.get(input) < to && (scope !== 'migration' || changes.has(input) || changes.has(name)))
     .map((input) => ({ from: positions.get(input), to, lit: stressed.has(input) && stressed.has(name) })));
   return { boxes, links, roomy };
+}
+
+/** The costliest box is full. */
+function costLookOf(cluster, { measure, words }) {
+  const costs = cluster.costs(measure);
+  if (!costs) return () => ({ caption: '…' });
+  const most = Math.max(1, ...costs.values());
+  return (name) => (costs.has(name) ? { caption: words(costs.get(name)), done: costs.get(name) / most } : { caption: 'no store', done: 0 });
 }
 
 /** Two folders that read each other have one link, as links lead only from left to right. */

@@ -16,6 +16,9 @@ export function bytes(number) {
   return `${Number((number / 1024 ** power).toPrecision(3))} ${['B', 'kB', 'MB', 'GB', 'TB'][power]}`;
 }
 
+/** From the processor time of the last minute. */
+export const cores = (nanos) => `${(nanos / 60e7).toFixed(1)}% CPU`;
+
 export function duration(seconds) {
   if (seconds < 10) return `${seconds.toFixed(1)} s`;
   if (seconds < 120) return `${Math.round(seconds)} s`;

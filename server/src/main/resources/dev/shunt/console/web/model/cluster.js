@@ -4,6 +4,7 @@ import { isAtRest } from './progress.js';
 
 const POLL_MILLIS = { resting: 2000, migrating: 400 };
 const SIZES_FRESH_MILLIS = 60_000;
+const COSTS_FRESH_MILLIS = 10_000;
 const INGEST_SAMPLES = 5;
 export const SAMPLES_KEPT_MILLIS = 15 * 60_000;
 
@@ -36,6 +37,7 @@ export class Cluster {
   #history = new Kept();
   #journal = new Kept();
   #sizes = new Kept();
+  #costs = new Kept();
   #changed;
   #wake = () => {};
 
@@ -93,11 +95,26 @@ export class Cluster {
     return { stopped, seconds: sourceLag + (stopped ? (migration?.elapsed_millis ?? 0) / 1000 : lag_seconds) };
   }
 
-  /** Undefined until it has been fetched. Sampling every store is work, so it waits until somebody wants a size. */
+  /** Its rows and its stores, once they are fetched. Only one relation is sampled at a time, so little work can outlive the page. */
   sizeOf(name) {
-    const key = `${this.status.live_version} ${Math.floor(Date.now() / SIZES_FRESH_MILLIS)}`;
-    this.#fetchAside(this.#sizes, key, () => call('sizes'));
-    return this.#sizes.value?.relations.find((size) => size.name === name);
+    const key = [name, this.status.live_version, Math.floor(Date.now() / SIZES_FRESH_MILLIS)].join();
+    this.#fetchAside(this.#sizes, key, async () => {
+      const [{ relations }, { stores }] = await Promise.all([call('sizes', { relation: name }), call('stores', { relation: name, keys: true })]);
+      return { name, rows: relations[0]?.rows ?? 0, stores };
+    });
+    return this.#sizes.value?.name === name ? this.#sizes.value : undefined;
+  }
+
+  /** Each relation's `bytes` or `nanos`, for which nothing is sampled. A shared store is divided among its owners. */
+  costs(measure) {
+    const key = [this.status.live_version, Math.floor(Date.now() / COSTS_FRESH_MILLIS)].join();
+    this.#fetchAside(this.#costs, key, () => call('stores'));
+    if (!this.#costs.value) return undefined;
+    const costs = new Map();
+    for (const { relations, usage } of this.#costs.value.stores) {
+      relations.forEach((name) => costs.set(name, (costs.get(name) ?? 0) + usage[measure] / relations.length));
+    }
+    return costs;
   }
 
   journalOf({ id, phase }) {
@@ -109,6 +126,7 @@ export class Cluster {
 
   /** If it fails it is tried again at the next poll, which is also what reports trouble. */
   #fetchAside(kept, key, fetch) {
+    if (document.hidden) return;
     kept.renew(key, fetch).then((renewed) => renewed && this.#changed(), () => {});
   }
 
