@@ -29,4 +29,6 @@ salary, and grant" would read the salary. So both must allow it, and for the sam
 - A view's error prints a row of its input. Such errors carry a second text, which `Session.fail` picks for users without `read`.
 - `Rows scanned` of a read by key tells whether a row exists that the view leaves out.
 - A seed's definition is its rows, so definitions need `SELECT`.
+- A changelog keeps the rows of earlier definitions, and a position is easy to make up. So each stamp lists the view's grantees, and the changelog remembers where each began.
+  The version of the grant was not enough: the retractions of the swap itself have the new version.
 - No security barrier was needed: only conditions that cannot fail are folded into a view's flows.

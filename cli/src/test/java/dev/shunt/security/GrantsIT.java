@@ -5,6 +5,7 @@ import static dev.shunt.pgwire.ServerRig.rows;
 import static dev.shunt.testing.Eventually.eventually;
 import static dev.shunt.testing.Postgres.execute;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.MigrationApi;
@@ -253,6 +254,21 @@ class GrantsIT {
     }
 
     @Test
+    void aChangelogBeginsAfterTheSwapThatGrantsIt() throws SQLException {
+        apply(GRAPH.replace(" WHERE listed", ""));
+        eventually(() -> assertThatCode(
+                        () -> assertThat(snapshotOfDirectory(admin)).contains("hidden"))
+                .doesNotThrowAnyException());
+        String earlier = snapshotOfDirectory(admin).replaceFirst(".*;([^,]+),0,.*", "$1");
+
+        apply(GRAPH + GRANTS);
+
+        assertThat(snapshotOfDirectory(ana)).contains(",11").doesNotContain("hidden");
+        assertThat(outcome(ana, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE directory AFTER '" + earlier + "'"))
+                .isEqualTo("72000");
+    }
+
+    @Test
     void aHeldRelationNeedsAGrantInBothVersions() throws SQLException {
         cluster.apply(
                 GRAPH.replace("sum(", "max(") + "GRANT SELECT ON marts.codes, staff TO analysts",
@@ -347,6 +363,16 @@ class GrantsIT {
                         .as(path)
                         .contains("needs the role read");
             }
+        }
+    }
+
+    /** With the mark at its end. */
+    private static String snapshotOfDirectory(Connection connection) throws SQLException {
+        execute(connection, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE directory");
+        try {
+            return rows(connection, "FETCH ALL FROM changes");
+        } finally {
+            execute(connection, "ROLLBACK");
         }
     }
 

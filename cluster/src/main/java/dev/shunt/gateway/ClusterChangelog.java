@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class ClusterChangelog implements Changelog {
     private final Transport transport;
     private final Predicate<NodeId> isRelieved;
     private final Store.Output output;
-    private final Optional<Changelog.Bounds> bounds;
+    private final Optional<ShardChangelog.Head> finalHead;
 
     ClusterChangelog(
             String view,
@@ -50,7 +51,7 @@ final class ClusterChangelog implements Changelog {
         this.transport = transport;
         this.isRelieved = isRelieved;
         output = outputOf(view, snapshot.stores()).orElseThrow(() -> lacking(view, snapshot.catalog()));
-        bounds = head().filter(head -> becomesFinal(head, coordinator)).map(ShardChangelog.Head::bounds);
+        finalHead = head().filter(head -> becomesFinal(head, coordinator));
     }
 
     static Optional<Store.Output> outputOf(String view, Collection<Store> stores) {
@@ -122,7 +123,12 @@ final class ClusterChangelog implements Changelog {
 
     @Override
     public Optional<Changelog.Bounds> bounds() {
-        return bounds;
+        return finalHead.map(ShardChangelog.Head::bounds);
+    }
+
+    @Override
+    public Optional<Changelog.Bounds> boundsFor(Set<String> grantees) {
+        return finalHead.flatMap(head -> head.boundsFor(grantees));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.shunt.database;
 import dev.shunt.algebra.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A view's changelog, pinned. All that it gives is in a recorded checkpoint. If the pin is lost, reads throw SERIALIZATION_FAILURE. */
 public interface Changelog extends AutoCloseable {
@@ -10,6 +11,11 @@ public interface Changelog extends AutoCloseable {
 
     /** Empty if there is nothing to read just now. */
     Optional<Bounds> bounds();
+
+    /** The part of those in which one of these grantees could read the view. Earlier changes may be of rows that it has lost before they could. */
+    default Optional<Bounds> boundsFor(Set<String> grantees) {
+        return Optional.empty();
+    }
 
     /** Why it stands still, if it does. */
     Optional<String> obstacle();

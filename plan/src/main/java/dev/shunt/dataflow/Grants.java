@@ -33,6 +33,16 @@ public record Grants(Map<String, Grant> byName) {
         return false;
     }
 
+    /** The grantees who may read a live table or view. */
+    public List<String> readersOf(String relation) {
+        return byName.values().stream()
+                .filter(grant -> grant.covers(relation) && grant.privileges().contains(Privilege.SELECT))
+                .flatMap(grant -> grant.grantees().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** Those that let one of the grantees change some rows. */
     public Stream<Grant> ofWriters(Set<String> grantees) {
         return byName.values().stream()

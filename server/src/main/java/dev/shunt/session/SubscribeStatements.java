@@ -59,7 +59,8 @@ record SubscribeStatements(
                 ? Optional.ofNullable(ValueText.format(parameters.getFirst()))
                 : command.after();
         String view = viewOf(command);
-        var subscription = new Subscription(database, feeds, view, after.map(Bookmark::parse));
+        var subscription =
+                new Subscription(database, feeds, view, after.map(Bookmark::parse), access::granteesToReadBy);
         block.portals().add(subscription::close);
         var told = new AtomicReference<Optional<String>>(Optional.empty());
         Runnable requireRight = access.watch(view);

@@ -12,9 +12,11 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /**
  * One subscriber's way through a changelog. It pulls, so nothing queues up for a slow one, whose only state is its bookmark. A row is
@@ -38,6 +40,7 @@ public final class Subscription implements AutoCloseable {
     private final String view;
     private final List<Field> fields;
     private final Feed feed;
+    private final Supplier<Optional<Set<String>>> grantees;
     private final ReentrantLock lock = new ReentrantLock();
 
     /** Of the last row that was given, or null if the snapshot has yet to begin. */
@@ -48,19 +51,33 @@ public final class Subscription implements AutoCloseable {
     /** Its own read of the changelog, or null. */
     private volatile ChangeRows own;
 
+    /** Up to this version of the graph, it is known that it may read all that follows its bookmark. */
+    private long admittedVersion = -1;
+
     private boolean atMark;
     private boolean pulled;
     private long pulledAtNanos;
 
     /** Without a bookmark it starts with a snapshot. */
     public Subscription(Database database, Feeds feeds, String view, Optional<Bookmark> after) {
+        this(database, feeds, view, after, Optional::empty);
+    }
+
+    /** While there are {@code grantees}, it gets only {@linkplain Changelog#boundsFor their part}. */
+    public Subscription(
+            Database database,
+            Feeds feeds,
+            String view,
+            Optional<Bookmark> after,
+            Supplier<Optional<Set<String>>> grantees) {
+        this.grantees = grantees;
         this.database = database;
         this.feeds = feeds;
         this.view = view;
         bookmark = after.map(Bookmark::toString).orElse(null);
         try (Changelog log = pin(database, view)) {
             fields = log.fields();
-            after.ifPresent(place -> log.bounds().ifPresent(bounds -> place.requireWithin(bounds, view)));
+            boundsOf(log).ifPresent(bounds -> admit(after, bounds));
         }
         feed = feeds.join(view, this);
     }
@@ -171,7 +188,7 @@ public final class Subscription implements AutoCloseable {
     private Optional<SharedRows> sharedPage() {
         return Optional.ofNullable(bookmark)
                 .flatMap(feed::after)
-                .filter(page -> page.fields().equals(fields));
+                .filter(page -> page.fields().equals(fields) && isAdmittedTo(page));
     }
 
     private void requireWholeSnapshot() {
@@ -194,8 +211,8 @@ public final class Subscription implements AutoCloseable {
                                 .formatted(view));
             }
             Optional<Bookmark> after = Optional.ofNullable(bookmark).map(Bookmark::parse);
-            log.bounds().ifPresent(bounds -> {
-                after.ifPresent(place -> place.requireWithin(bounds, view));
+            boundsOf(log).ifPresent(bounds -> {
+                admit(after, bounds);
                 own = new ChangeRows(log, after);
             });
         } finally {
@@ -206,6 +223,24 @@ public final class Subscription implements AutoCloseable {
         if (own == null) {
             await(news, HEARTBEAT);
         }
+    }
+
+    private void admit(Optional<Bookmark> after, Changelog.Bounds bounds) {
+        after.ifPresent(place -> place.requireWithin(bounds, view));
+        admittedVersion = bounds.newest().version();
+    }
+
+    private Optional<Changelog.Bounds> boundsOf(Changelog log) {
+        return grantees.get().map(log::boundsFor).orElseGet(log::bounds);
+    }
+
+    /** A grant may have gone and come again while nothing was fetched. Only a read of its own can tell. */
+    private boolean isAdmittedTo(SharedRows page) {
+        return grantees.get().isEmpty()
+                || Bookmark.parse((String) page.rows().getLast()[POSITION])
+                                .position()
+                                .version()
+                        <= admittedVersion;
     }
 
     private void endOwnRead() {

@@ -14,7 +14,10 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.CheckpointId;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -35,6 +38,9 @@ final class Stamper {
     /** Those that equalled their views after the last epoch. */
     private List<StoreId> whole = List.of();
 
+    /** The grantees of each output after the last epoch. */
+    private Map<StoreId, List<String>> readers = Map.of();
+
     private ChangePosition position;
     private Duration stampedAt = Duration.ZERO;
     private Duration epochEndedAt = Duration.ZERO;
@@ -49,6 +55,9 @@ final class Stamper {
         GraphVersion live = work.journal().live();
         List<Store.Output> outputs = live.dataflow().outputs();
         epochEndedAt = term.loop().now();
+        if (position == null || position.version() != live.number()) {
+            findReaders(live);
+        }
         position = new ChangePosition(live.number(), work.writes().end().position());
         unchanged.removeIf(output ->
                 reports.stream().anyMatch(report -> report.rowsWritten().containsKey(output)));
@@ -69,6 +78,17 @@ final class Stamper {
                 .toList();
     }
 
+    /** A new grantee can subscribe only once a stamp lists them. */
+    private void findReaders(GraphVersion live) {
+        var next = new LinkedHashMap<StoreId, List<String>>();
+        live.dataflow()
+                .outputs()
+                .forEach(output -> next.put(output.id(), live.catalog().grants().readersOf(output.view())));
+        next.values().removeIf(List::isEmpty);
+        unchanged.removeIf(output -> !Objects.equals(next.get(output), readers.get(output)));
+        readers = next;
+    }
+
     boolean wantsACheckpoint() {
         return awaitsCut
                 || (!unchanged.containsAll(whole)
@@ -87,7 +107,7 @@ final class Stamper {
         unchanged.addAll(whole);
         var checkpoint =
                 new CheckpointId(generation, term.state().checkpoint().id().number() + 1);
-        return new Stamp(position, checkpoint, term.loop().wallMillis(), whole);
+        return new Stamp(position, checkpoint, term.loop().wallMillis(), whole, readers);
     }
 
     boolean hasStampToGive() {

@@ -22,10 +22,13 @@ import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -47,8 +50,20 @@ public final class ShardChangelog {
     /** At the least, as it goes on from the time in milliseconds. It may have given up changes that were delivered, so the changelog takes a new id. */
     private static final long GENERATIONS_THAT_A_VOUCH_SKIPS = 1_000;
 
-    /** @param checkpoint that of the newest stamp */
-    public record Head(Changelog.Bounds bounds, CheckpointId checkpoint) {
+    /**
+     * @param checkpoint that of the newest stamp
+     * @param grantedFrom for each grantee of the view, the first of the stamps at which they have been one without a break
+     */
+    public record Head(Changelog.Bounds bounds, CheckpointId checkpoint, Map<String, ChangePosition> grantedFrom) {
+        public Optional<Changelog.Bounds> boundsFor(Set<String> grantees) {
+            return grantees.stream()
+                    .flatMap(grantee -> Stream.ofNullable(grantedFrom.get(grantee)))
+                    .min(Comparator.naturalOrder())
+                    .map(first -> bounds.oldest().covers(first)
+                            ? bounds
+                            : new Changelog.Bounds(bounds.id(), first, bounds.newest()));
+        }
+
         /** Shards are stamped together, but each drops its own segments. */
         public Head and(Head other) {
             return bounds.oldest().covers(other.bounds.oldest()) ? this : other;
@@ -129,7 +144,12 @@ public final class ShardChangelog {
                         stamp.checkpoint().generation() - old.checkpoint.generation() < GENERATIONS_THAT_A_VOUCH_SKIPS)
                 .map(old -> old.bounds.id())
                 .orElse(stamp.atMillis());
-        var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint());
+        Map<String, ChangePosition> earlier = head.map(Head::grantedFrom).orElse(Map.of());
+        var grantedFrom = new TreeMap<String, ChangePosition>();
+        stamp.readers()
+                .getOrDefault(output.id(), List.of())
+                .forEach(grantee -> grantedFrom.put(grantee, earlier.getOrDefault(grantee, stamp.position())));
+        var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint(), grantedFrom);
         state.put(Space.of(output.id()), traces);
         state.note(Space.of(output.id()), Codec.encode(new Note(next, segments)));
     }

@@ -26,6 +26,7 @@ public final class Api {
     private static final List<String> PASSED_ON = Stream.of(
                     StatusApi.VITALS,
                     StatusApi.SIZES,
+                    StatusApi.STORES,
                     MigrationApi.HISTORY,
                     MigrationApi.JOURNAL,
                     MigrationApi.PROSPECT,

@@ -13,6 +13,8 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides what one connection may do with which table or view. Nothing is allowed unless the user's role or a grant says so.
@@ -136,6 +138,13 @@ public final class Access {
                 }
             }
         };
+    }
+
+    /** Empty if the user's role lets them read everything. */
+    public Optional<Set<String>> granteesToReadBy() {
+        return seesInputs()
+                ? Optional.empty()
+                : Optional.of(login.requireAccount().grantees());
     }
 
     /** Whether the user may be told of the rows behind a view. */
