@@ -77,3 +77,6 @@ It also showed:
 - One machine was at 95-99% throughout, while the median was at 25-60%. The first build took 93 s, and passed its bound of 90.5.
 - A disk that needed 206 ms under a bulk write was called slow, and all shards went back to a checkpoint.
 - Change 12 took 365 MB against a bound of 41.
+
+## The fourth question
+Slower machines are now given fewer shards to lead. Does that gauge see the way in which real machines are slow? Here it has met only a busy loop. It takes the same fifteen.
