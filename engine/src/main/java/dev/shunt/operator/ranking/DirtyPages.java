@@ -107,10 +107,13 @@ final class DirtyPages extends StagedCursor {
                 all.order(), all.rows(), within(all, all.before(), old), within(all, all.after(), now), all.starts());
         Results results = calculation.evaluate(slice, around(old, false), around(now, true), pass, memoryOfResults);
 
-        Results.Span reached = results.around(new Results.Span(find(slice, first.start), findEnd(slice, last.end)));
+        var own = new Results.Span(slice.find(first.start), slice.findEnd(last.end));
+Results.Span reached = results.around(own);
+// A dirty neighbour counts on all of these rows being done.
+int until = nextDirty != null && Arrays.equals(last.end, nextDirty.start) ? own.until() : reached.until();
         var span = new Results.Span(
-                Math.max(reached.from(), find(slice, given)),
-                Math.min(reached.until(), findEnd(slice, nextDirty == null ? range.end() : nextDirty.start)));
+                Math.max(reached.from(), slice.find(given)),
+                Math.min(until, slice.findEnd(nextDirty == null ? range.end() : nextDirty.start)));
         if (!results.hasFramesOf(span, false, old.moreBefore, old.moreAfter)
                 || !results.hasFramesOf(span, true, now.moreBefore, now.moreAfter)) {
             return null;
@@ -182,8 +185,8 @@ final class DirtyPages extends StagedCursor {
     /** The other moment's context may reach further, with gaps. */
     private static long[] within(PartitionSlice slice, long[] weights, Context context) {
         var kept = new long[slice.size()];
-        int from = find(slice, context.first.start);
-        System.arraycopy(weights, from, kept, from, findEnd(slice, context.last.end) - from);
+        int from = slice.find(context.first.start);
+        System.arraycopy(weights, from, kept, from, slice.findEnd(context.last.end) - from);
         return kept;
     }
 
@@ -194,16 +197,5 @@ final class DirtyPages extends StagedCursor {
             suffix[call] = ofAll[call] == null ? suffix[call] : ofAll[call];
         }
         return new Calculation.Surroundings(context.first.moment(isNew).prefix, suffix);
-    }
-
-    private static int findEnd(PartitionSlice slice, byte[] end) {
-        return end.length == 0 ? slice.size() : find(slice, end);
-    }
-
-    /** The first row from a position on. */
-    private static int find(PartitionSlice slice, byte[] position) {
-        var scratch = new ByteWriter();
-        return Positions.first(
-                0, slice.size(), row -> slice.order().compare(slice.rows(), row, position, scratch) >= 0);
     }
 }

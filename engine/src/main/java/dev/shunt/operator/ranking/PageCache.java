@@ -20,14 +20,25 @@ final class PageCache {
     private static final int PAGES_FOR_EACH_ROW = 8;
 
     private static final int BYTES_OF_A_WIDE_ROW = 1 << 10;
-    private static final int MOST_SLICES_KEPT = 4;
+    private static final int MOST_BYTES_KEPT = 256 << 10;
+
+/** The rows of a page as it was before it was revised, and perhaps cut. */
+private record Revised(PositionRange range, PartitionSlice rows) {
+boolean reaches(byte[] end) {
+return range.end().length == 0 || (end.length > 0 && Arrays.compareUnsigned(end, range.end()) <= 0);
+}
+}
 
     private final Calculation calculation;
     private final RankingPass pass;
     private final PageIndex index;
     private final byte[] partition;
     private final NavigableMap<byte[], RowPage> held = new TreeMap<>(Arrays::compareUnsigned);
-    private Revision lastRevision;
+    
+/** By their starts. They are computed next, and need not be read again for that. */
+private final NavigableMap<byte[], Revised> revised = new TreeMap<>(Arrays::compareUnsigned);
+
+private long revisedBytes;
 
     PageCache(Calculation calculation, RankingPass pass, PageIndex index, byte[] partition) {
         this.calculation = calculation;
@@ -42,7 +53,11 @@ final class PageCache {
 
     /** Null after the last. */
     RowPage next(RowPage page) {
-        return page.isLast() ? null : at(page.end);
+        if (page.isLast()) {
+return null;
+}
+RowPage known = valueOf(held.floorEntry(page.end));
+return known != null && known.reaches(page.end) ? known : hold(index.findNext(partition, page.end));
     }
 
     /** Null before the first. */
@@ -62,28 +77,26 @@ final class PageCache {
 
     RowPage at(byte[] position) {
         RowPage known = valueOf(held.floorEntry(position));
-        return known != null && (known.isLast() || Arrays.compareUnsigned(position, known.end) < 0)
+        return known != null && known.reaches(position)
                 ? known
                 : hold(index.find(partition, position));
     }
 
-    private RowPage hold(List<RowPage> found) {
-        if (found.isEmpty()) {
+    private RowPage hold(RowPage found) {
+if (found == null) {
             var whole = new RowPage(partition);
             for (RowPage.Moment moment : List.of(whole.before, whole.after)) {
                 moment.prefix = calculation.nothingAround().prefix();
                 moment.suffix = calculation.nothingAround().suffix();
             }
-            return hold(List.of(whole));
+            return hold(whole);
         }
-        for (RowPage page : found) {
-            if (pass.goal() == RankingPass.Goal.READ) {
-                page.before.summary = null;
-                page.changed = true;
-            }
-            held.putIfAbsent(page.start, page);
-        }
-        return found.getFirst();
+        if (pass.goal() == RankingPass.Goal.READ) {
+found.before.summary = null;
+found.changed = true;
+}
+held.putIfAbsent(found.start, found);
+return found;
     }
 
     /** The first dirty page from a position on, or null. In a read all are dirty. */
@@ -98,7 +111,7 @@ final class PageCache {
         return page;
     }
 
-    private static RowPage valueOf(Map.Entry<byte[], RowPage> entry) {
+    private static <V> V valueOf(Map.Entry<byte[], V> entry) {
         return entry == null ? null : entry.getValue();
     }
 
@@ -108,13 +121,12 @@ final class PageCache {
 
     /** Its rows, slice by slice, and then null. */
     Supplier<PartitionSlice> read(PositionRange range) {
-        if (lastRevision != null
-                && lastRevision.read.size() <= MOST_SLICES_KEPT
-                && Arrays.equals(range.start(), lastRevision.pieces.getFirst().start)
-                && Arrays.equals(range.end(), lastRevision.end)) {
-            return new ArrayDeque<>(lastRevision.read)::poll;
-        }
-        return pass.scan(range)::next;
+        Revised known = valueOf(revised.floorEntry(range.start()));
+if (known == null || !known.reaches(range.end())) {
+return pass.scan(range)::next;
+}
+boolean isWhole = Arrays.equals(range.start(), known.range.start()) && Arrays.equals(range.end(), known.range.end());
+return new ArrayDeque<>(List.of(isWhole ? known.rows : known.rows.within(range)))::poll;
     }
 
     /** Gives no rows. It sums up a page's rows anew, and cuts it if it has grown. */
@@ -237,7 +249,8 @@ final class PageCache {
         }
 
         private void add(PartitionSlice slice) {
-            long rowSize = 1 + slice.rows().heapBytes() / slice.size() / BYTES_OF_A_WIDE_ROW;
+            long bytes = slice.rows().heapBytes();
+long rowSize = 1 + bytes / slice.size() / BYTES_OF_A_WIDE_ROW;
             for (int from = 0, until; from < slice.size(); from = until) {
                 if (pieces.getLast().size >= wantedSize()) {
                     pieces.add(new RowPage(boundBefore(slice.rows(), from)));
@@ -250,7 +263,8 @@ final class PageCache {
                 append(piece.after, summarize(slice, slice.after(), from, until));
             }
             earlierRows = slice.rows();
-            if (read.size() <= MOST_SLICES_KEPT) {
+            revisedBytes += bytes;
+if (revisedBytes <= MOST_BYTES_KEPT) {
                 read.add(slice);
             }
         }
@@ -278,6 +292,10 @@ final class PageCache {
         }
 
         private void finish() {
+if (revisedBytes <= MOST_BYTES_KEPT) {
+byte[] start = pieces.getFirst().start;
+revised.put(start, new Revised(new PositionRange(partition, start, end), PartitionSlice.concatenate(pass.shape(), read)));
+}
             if (pieces.size() > 1 && pieces.getLast().size < wantedSize()) {
                 RowPage rest = pieces.removeLast();
                 RowPage last = pieces.getLast();

@@ -54,7 +54,7 @@ final class PagedPartition extends StagedCursor {
 
     private RowPage firstWithAddedRows() {
         PositionRange rest = PositionRange.within(partition).from(unrevised);
-        WeightedBatch added = SliceScan.nextRows(pass.added().read(List.of(rest), new BitSet(), pass.work()));
+        WeightedBatch added = SliceScan.nextRows(pass.readingAllColumns().addedIn(rest));
         return added.size() == 0 ? null : pages.at(pass.shape().order().position(added, 0));
     }
 }

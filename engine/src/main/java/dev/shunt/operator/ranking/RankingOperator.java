@@ -96,7 +96,7 @@ public final class RankingOperator implements StoreOperator {
             case READ -> calculation.addColumns(width, read);
             case ATTACH -> {}
         }
-        return new RankingPass(goal, stored, added, read, given, fedWidth, work);
+        return new RankingPass(goal, stored, added, null, read, given, fedWidth, work);
     }
 
     /** Pages are not kept up under a limit. */

@@ -1,5 +1,6 @@
 package dev.shunt.operator.ranking;
 
+import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
@@ -13,12 +14,13 @@ import java.util.List;
 /**
  * What one update or read works on. A read has no stored rows, and adds all that there are.
  *
+ * @param addedToPartition all added rows of the one partition that it works on, if they are at hand. Otherwise null
  * @param read the columns of the traces that it needs
  * @param given the columns of the store's rows that it gives
  * @param resultColumn the last of a store's row, which follows those that were fed
  */
 record RankingPass(
-        Goal goal, Trace stored, Trace added, BitSet read, BitSet given, int resultColumn, WorkContext work) {
+        Goal goal, Trace stored, Trace added, WeightedBatch addedToPartition, BitSet read, BitSet given, int resultColumn, WorkContext work) {
     enum Goal {
         /** The new state, and how the rows change. */
         CHANGES,
@@ -48,16 +50,32 @@ record RankingPass(
     RankingPass readingAllColumns() {
         var all = new BitSet();
         all.set(0, shape().width());
-        return new RankingPass(goal, stored, added, all, given, resultColumn, work);
-    }
+        return new RankingPass(goal, stored, added, addedToPartition, all, given, resultColumn, work);
+}
+
+/** For one partition. These are all its added rows, with all their columns. */
+RankingPass ofPartition(WeightedBatch rows) {
+return new RankingPass(goal, stored, added, rows, read, given, resultColumn, work);
+}
 
     BatchCursor scanAdded(List<PositionRange> ranges) {
         return ranges.size() == 1 ? added.scan(ranges.getFirst(), read, work) : added.read(ranges, read, work);
     }
 
     SliceScan scan(PositionRange range) {
-        return new SliceScan(shape(), stored.scan(range, read, work), added.scan(range, read, work), work);
-    }
+        return new SliceScan(shape(), stored.scan(range, read, work), addedIn(range), work);
+}
+
+/** The range lies within one partition. */
+BatchCursor addedIn(PositionRange range) {
+if (addedToPartition == null) {
+return added.scan(range, read, work);
+}
+RowOrder order = shape().order();
+int from = PartitionSlice.find(order, addedToPartition, range.start());
+int until = PartitionSlice.findEnd(order, addedToPartition, range.end());
+return from == until ? BatchCursor.NONE : BatchCursor.of(addedToPartition.slice(from, until), work.sizes().batchRows());
+}
 
     byte[] partitionOf(WeightedBatch rows, int row) {
         return leadingParts(shape().partitionWidth(), rows, row);

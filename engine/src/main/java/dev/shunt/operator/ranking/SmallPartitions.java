@@ -9,7 +9,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * The changes of many partitions, from one lookup of the first stored rows of each. A partition for which those are not enough turns out
@@ -26,7 +26,7 @@ final class SmallPartitions extends StagedCursor {
     private final WeightedBatch added;
     private final int[] addedStarts;
     private final boolean[] large;
-    private final Function<byte[], BatchCursor> ofLarge;
+    private final BiFunction<RankingPass, byte[], BatchCursor> ofLarge;
     private final WorkContext.Reservation memory;
 
     /** The partitions that are looked up, and how many shown rows of each are asked for. */
@@ -52,7 +52,7 @@ final class SmallPartitions extends StagedCursor {
             WeightedBatch added,
             Keys keys,
             boolean[] large,
-            Function<byte[], BatchCursor> ofLarge) {
+            BiFunction<RankingPass, byte[], BatchCursor> ofLarge) {
         this.operator = operator;
         this.pass = pass;
         this.added = added;
@@ -104,7 +104,9 @@ final class SmallPartitions extends StagedCursor {
             next++;
         }
         if (next == from) {
-            return ofLarge.apply(pass.partitionOf(added, addedStarts[next++]));
+            next++;
+WeightedBatch own = added.slice(addedStarts[from], addedStarts[next]);
+return ofLarge.apply(pass.ofPartition(own), pass.partitionOf(own, 0));
         }
         int[] starts = results.slice.starts();
         return results.changes(starts[from - first], starts[next - first]);
