@@ -6,6 +6,7 @@ import dev.shunt.engine.build.BackfillStart;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
+import dev.shunt.engine.build.SharedScans;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
@@ -44,20 +45,19 @@ final class Backfills {
 
     /** Once the shards have adopted the program. */
     BuildStep begin(long epoch, Program program, BuildOrder order) {
-        var starts = new ArrayList<BackfillStart>();
+        var all = new ArrayList<BackfillStart>();
+var ready = new ArrayList<BackfillStart>();
+var waiting = new ArrayList<BackfillStart>();
         var attaching = new TreeSet<BackfillId>();
         if (order.advances() && !shards.isEmpty()) {
             var attached = new HashSet<BackfillId>();
             for (Backfill backfill : program.backfills()) {
                 ShardBackfill own = onAnyShard(backfill);
-                switch (own.phase()) {
+                all.add(own.asStart());
+switch (own.phase()) {
                     case ATTACHED -> attached.add(backfill.id());
-                    case SUSPENDED -> starts.add(own.asStart());
-                    case WAITING -> {
-                        if (attached.containsAll(backfill.awaited())) {
-                            starts.add(own.asStart());
-                        }
-                    }
+                    case SUSPENDED -> ready.add(own.asStart());
+                    case WAITING -> (attached.containsAll(backfill.awaited()) ? ready : waiting).add(own.asStart());
                     case RUNNING -> {
                         if (order.agreed().computed().contains(backfill.id())) {
                             attaching.add(backfill.id());
@@ -67,7 +67,8 @@ final class Backfills {
                 }
             }
         }
-        Set<BackfillId> starting =
+        List<BackfillStart> starts = new SharedScans(order.scans()).worthStarting(ready, waiting, all);
+Set<BackfillId> starting =
                 starts.stream().map(start -> start.backfill().id()).collect(Collectors.toSet());
         return new BuildStep(builder, attaching, starting, builder.begin(epoch, program, starts, order));
     }

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
+import java.util.TreeSet;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.estimate.Pacing;
@@ -39,7 +40,9 @@ final class BuildPace {
                 pacing.allowedRowsPerSecond()
                         .map(allowed -> Math.min(earned(migration, allowed, now), mostRows))
                         .orElse(mostRows)));
-        return new ScanGrant(rows);
+        var paced = new TreeSet<>(migrations.keySet());
+paced.removeIf(migration -> migrations.get(migration).allowedRowsPerSecond().isEmpty());
+return new ScanGrant(rows, paced);
     }
 
     private long earned(int migration, double rowsPerSecond, Duration now) {

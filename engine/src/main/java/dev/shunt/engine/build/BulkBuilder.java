@@ -50,20 +50,6 @@ public final class BulkBuilder {
 
     private record Scanner(int migration, int shard) {}
 
-    /**
-     * Backfills share a pass if they agree in all of this. Migrations share none, as each has its own pace and may be cancelled alone.
-     * Nor do resumed backfills, as each has its own snapshot and its own points.
-     */
-    private record SharedPass(Backfill.Pass pass, int migration, long cohort, Optional<BackfillId> resumed) {
-        static SharedPass of(Backfill.Pass pass, int migration, BackfillStart start) {
-            return new SharedPass(
-                    pass,
-                    migration,
-                    pass.whole() ? 0 : start.cohort(),
-                    Optional.of(start.backfill().id()).filter(_ -> start.resumes()));
-        }
-    }
-
     public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources lent) {
         long bytes = lent.limit().bytes();
         // So that an epoch always finds its own share of the node's pool.
@@ -93,27 +79,12 @@ public final class BulkBuilder {
         allowances
                 .keySet()
                 .removeIf(scanner -> running.values().stream().noneMatch(each -> each.migration == scanner.migration));
-        var sharers = new LinkedHashMap<SharedPass, List<RunningBackfill>>();
-        for (BackfillStart start : starting) {
-            Backfill backfill = start.backfill();
-            var started = new RunningBackfill(
-                    this, backfill, order.scans().migrationOf(backfill.id().fill()), next);
-            running.put(backfill.id(), started);
-            for (Backfill.Pass pass : backfill.passes()) {
-                sharers.computeIfAbsent(SharedPass.of(pass, started.migration, start), _ -> new ArrayList<>())
-                        .add(started);
-            }
-        }
-        var plans = new ArrayList<ScanPlan>();
-        Map<BackfillId, Integer> chains = starting.isEmpty() ? Map.of() : Backfill.longestChains(program.backfills());
-        sharers.forEach((shared, backfills) -> plans.add(new ScanPlan(
-                shared.pass,
-                backfills,
-                program,
-                backfills.stream()
-                        .mapToInt(each -> chains.get(each.backfill.id()))
-                        .max()
-                        .orElseThrow())));
+for (BackfillStart start : starting) {
+BackfillId id = start.backfill().id();
+running.put(id, new RunningBackfill(this, start.backfill(), order.scans().migrationOf(id.fill()), next));
+}
+Map<BackfillId, Integer> chains = starting.isEmpty() ? Map.of() : Backfill.longestChains(program.backfills());
+List<ScanPlan> plans = new SharedScans(order.scans()).of(starting, running).stream().map(members -> new ScanPlan(members, program, chains)).toList();
         plans.stream()
                 .sorted(Comparator.comparingInt(plan -> -plan.priority))
                 .forEach(plan -> scheduler.add(plan.compiling(program)));
@@ -127,8 +98,8 @@ public final class BulkBuilder {
 
     private void scan(ScanPlan plan, int shard, Map<BackfillId, ShardSnapshot> snapshots) {
         ShardSnapshot snapshot =
-                snapshots.get(plan.backfills.getFirst().backfill.id());
-        ScanPoint start = snapshot.saved().points().get(plan.passNumbers.getFirst());
+                ShardSnapshot.ofAll(plan.backfills.stream().map(each -> snapshots.get(each.backfill.id())).toList());
+        ScanPoint start = snapshot.saved().points().get(plan.members.getFirst().passNumber());
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
         counts.add(plan, new ScanCount(start.rowsRead(), 0));
         var _ = plan.compiled

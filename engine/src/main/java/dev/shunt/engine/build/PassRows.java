@@ -38,10 +38,10 @@ sealed interface PassRows {
     static PassRows open(
             ScanPlan plan, int shard, ShardSnapshot snapshot, boolean resumes, long bufferBytes, WorkContext shared) {
         ScannedSource scanned = plan.source;
-        if (scanned.source instanceof Source.Unit && (shard != 0 || !plan.pass.whole())) {
+        if (scanned.source instanceof Source.Unit && (shard != 0 || !plan.isWhole())) {
             return new Whole(StoreRows.NONE, scanned.columns);
         }
-        if (plan.pass.whole()) {
+        if (plan.isWhole()) {
             return new Whole(scanned.rows(snapshot.now(), shared), scanned.columns);
         }
         var stores = new LinkedHashMap<StoreId, StoreDifference>();
