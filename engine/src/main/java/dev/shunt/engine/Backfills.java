@@ -46,15 +46,15 @@ final class Backfills {
     /** Once the shards have adopted the program. */
     BuildStep begin(long epoch, Program program, BuildOrder order) {
         var all = new ArrayList<BackfillStart>();
-var ready = new ArrayList<BackfillStart>();
-var waiting = new ArrayList<BackfillStart>();
+        var ready = new ArrayList<BackfillStart>();
+        var waiting = new ArrayList<BackfillStart>();
         var attaching = new TreeSet<BackfillId>();
         if (order.advances() && !shards.isEmpty()) {
             var attached = new HashSet<BackfillId>();
             for (Backfill backfill : program.backfills()) {
                 ShardBackfill own = onAnyShard(backfill);
                 all.add(own.asStart());
-switch (own.phase()) {
+                switch (own.phase()) {
                     case ATTACHED -> attached.add(backfill.id());
                     case SUSPENDED -> ready.add(own.asStart());
                     case WAITING -> (attached.containsAll(backfill.awaited()) ? ready : waiting).add(own.asStart());
@@ -68,7 +68,7 @@ switch (own.phase()) {
             }
         }
         List<BackfillStart> starts = new SharedScans(order.scans()).worthStarting(ready, waiting, all);
-Set<BackfillId> starting =
+        Set<BackfillId> starting =
                 starts.stream().map(start -> start.backfill().id()).collect(Collectors.toSet());
         return new BuildStep(builder, attaching, starting, builder.begin(epoch, program, starts, order));
     }

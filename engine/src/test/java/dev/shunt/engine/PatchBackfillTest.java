@@ -122,6 +122,54 @@ class PatchBackfillTest {
         assertMatchesOracle(rig, transition(10));
     }
 
+    @Test
+    void forksThatWaitedAreNotOwedTheWritesOfThatTime() {
+        load(2_000);
+        Dataflow transition = withOrigins(transition(10), PatchBackfillTest::settled);
+        rig.write(transition, each(10, rows, id -> row(FACTS, id, random.nextInt(rows / 4), -id)));
+        long read = rig.rowsRead();
+
+        EpochOutcome outcome = rig.fill(transition, Long.MAX_VALUE);
+
+        assertThat(rig.rowsRead() - read)
+                .as("the patch's own scan of two runs, and little more")
+                .isLessThan(3L * rows);
+        assertThat(outcome.rowsWrittenByStore().values()).allMatch(written -> written < 100);
+        assertMatchesOracle(rig, transition);
+    }
+
+    @Test
+    void forksWhoseOriginsHaveStoppedCatchUpByThemselves() {
+        load(400);
+        Dataflow transition = withOrigins(transition(10), origin -> origin.shapeFor(origin.id()));
+        rig.write(transition, each(0, rows, id -> row(FACTS, id, random.nextInt(rows / 4), -id)));
+
+        rig.fill(transition, Long.MAX_VALUE);
+
+        var stores = new ArrayList<>(transition.stores());
+        stores.removeIf(store ->
+                store instanceof Store.Derived derived && derived.inputs().isEmpty());
+        assertMatchesOracle(rig, new Dataflow(stores));
+    }
+
+    private static Dataflow withOrigins(Dataflow transition, java.util.function.Function<Store.Derived, Store> change) {
+        return new Dataflow(transition.stores().stream()
+                .map(store -> store instanceof Store.Derived origin && DERIVED.contains(origin)
+                        ? change.apply(origin)
+                        : store)
+                .toList());
+    }
+
+    /** As after a swap. */
+    private static Store settled(Store.Derived store) {
+        StoreInput input = store.inputs().getFirst();
+        return Stores.like(
+                store,
+                store.id(),
+                List.of(new StoreInput(input.flow(), input.accumulators(), OptionalInt.empty())),
+                Optional.empty());
+    }
+
     private void load(int count) {
         rows = count;
         rig.write(dataflow(FACTS, OTHERS), each(0, rows, id -> row(FACTS, id, random.nextInt(rows / 4), id)));

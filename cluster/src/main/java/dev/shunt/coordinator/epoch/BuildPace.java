@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.epoch;
 
-import java.util.TreeSet;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.estimate.Pacing;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Holds each migration that has only a share of the processors to its pace. The others need no holding back: all of a backfill's work
@@ -41,8 +41,9 @@ final class BuildPace {
                         .map(allowed -> Math.min(earned(migration, allowed, now), mostRows))
                         .orElse(mostRows)));
         var paced = new TreeSet<>(migrations.keySet());
-paced.removeIf(migration -> migrations.get(migration).allowedRowsPerSecond().isEmpty());
-return new ScanGrant(rows, paced);
+        paced.removeIf(
+                migration -> migrations.get(migration).allowedRowsPerSecond().isEmpty());
+        return new ScanGrant(rows, paced);
     }
 
     private long earned(int migration, double rowsPerSecond, Duration now) {

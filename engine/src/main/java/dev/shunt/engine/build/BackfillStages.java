@@ -25,7 +25,8 @@ final class BackfillStages<K> {
         Map<BackfillId, Integer> chains = Backfill.longestChains(all);
         List<Backfill> left = kins.isEmpty() ? List.of() : all;
         for (int stage = 0; !left.isEmpty(); stage++) {
-            Map<Boolean, List<Backfill>> isReady = left.stream().collect(Collectors.partitioningBy(each -> stages.keySet().containsAll(each.awaited())));
+            Map<Boolean, List<Backfill>> isReady = left.stream()
+                    .collect(Collectors.partitioningBy(each -> stages.keySet().containsAll(each.awaited())));
             Set<BackfillId> putOff = outranked(isReady.get(true), isReady.get(false), chains::get);
             for (Backfill backfill : isReady.get(true)) {
                 if (!putOff.contains(backfill.id())) {
@@ -47,13 +48,17 @@ final class BackfillStages<K> {
         Map<K, Integer> ofWaiting = highest(waiting, urgency);
         return ready.stream()
                 .map(Backfill::id)
-                .filter(id -> ofWaiting.containsKey(kins.get(id)) && ofWaiting.get(kins.get(id)) >= ofReady.get(kins.get(id)))
+                .filter(id ->
+                        ofWaiting.containsKey(kins.get(id)) && ofWaiting.get(kins.get(id)) >= ofReady.get(kins.get(id)))
                 .collect(Collectors.toSet());
     }
 
     private Map<K, Integer> highest(List<Backfill> some, ToIntFunction<BackfillId> urgency) {
         var highest = new HashMap<K, Integer>();
-        some.stream().map(Backfill::id).filter(kins::containsKey).forEach(id -> highest.merge(kins.get(id), urgency.applyAsInt(id), Math::max));
+        some.stream()
+                .map(Backfill::id)
+                .filter(kins::containsKey)
+                .forEach(id -> highest.merge(kins.get(id), urgency.applyAsInt(id), Math::max));
         return highest;
     }
 }

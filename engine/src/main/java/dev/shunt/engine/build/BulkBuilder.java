@@ -8,7 +8,6 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,12 +78,17 @@ public final class BulkBuilder {
         allowances
                 .keySet()
                 .removeIf(scanner -> running.values().stream().noneMatch(each -> each.migration == scanner.migration));
-for (BackfillStart start : starting) {
-BackfillId id = start.backfill().id();
-running.put(id, new RunningBackfill(this, start.backfill(), order.scans().migrationOf(id.fill()), next));
-}
-Map<BackfillId, Integer> chains = starting.isEmpty() ? Map.of() : Backfill.longestChains(program.backfills());
-List<ScanPlan> plans = new SharedScans(order.scans()).of(starting, running).stream().map(members -> new ScanPlan(members, program, chains)).toList();
+        for (BackfillStart start : starting) {
+            BackfillId id = start.backfill().id();
+            running.put(
+                    id,
+                    new RunningBackfill(this, start.backfill(), order.scans().migrationOf(id.fill()), next));
+        }
+        Map<BackfillId, Integer> chains = starting.isEmpty() ? Map.of() : Backfill.longestChains(program.backfills());
+        List<ScanPlan> plans = new SharedScans(order.scans())
+                .of(starting, running).stream()
+                        .map(members -> new ScanPlan(members, program, chains))
+                        .toList();
         plans.stream()
                 .sorted(Comparator.comparingInt(plan -> -plan.priority))
                 .forEach(plan -> scheduler.add(plan.compiling(program)));
@@ -97,8 +101,9 @@ List<ScanPlan> plans = new SharedScans(order.scans()).of(starting, running).stre
     }
 
     private void scan(ScanPlan plan, int shard, Map<BackfillId, ShardSnapshot> snapshots) {
-        ShardSnapshot snapshot =
-                ShardSnapshot.ofAll(plan.backfills.stream().map(each -> snapshots.get(each.backfill.id())).toList());
+        ShardSnapshot snapshot = ShardSnapshot.ofAll(plan.backfills.stream()
+                .map(each -> snapshots.get(each.backfill.id()))
+                .toList());
         ScanPoint start = snapshot.saved().points().get(plan.members.getFirst().passNumber());
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
         counts.add(plan, new ScanCount(start.rowsRead(), 0));

@@ -1,7 +1,7 @@
 package dev.shunt.engine.build;
 
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How many more rows each shard may scan in the background, for each migration that is being built. A row counts once for
@@ -14,7 +14,8 @@ import java.util.Map;
 public record ScanGrant(Map<Integer, Long> rowsByMigration, Set<Integer> paced, boolean pauses) {
     public static final ScanGrant NONE = new ScanGrant(Map.of(), Set.of());
 
-    public ScanGrant(Map<Integer, Long> rowsByMigration, Set<Integer> paced) { this(rowsByMigration, paced, false);
+    public ScanGrant(Map<Integer, Long> rowsByMigration, Set<Integer> paced) {
+        this(rowsByMigration, paced, false);
     }
 
     public ScanGrant pausing() {

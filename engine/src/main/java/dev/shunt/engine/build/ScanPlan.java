@@ -1,24 +1,24 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.engine.program.BackfillId;
-import dev.shunt.planner.wiring.SharedLookups;
 import dev.shunt.dataflow.Flow;
-import java.util.stream.Stream;
-import java.util.Map;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.CompiledFlow;
 import dev.shunt.engine.program.Program;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.operator.PartShape;
+import dev.shunt.planner.wiring.SharedLookups;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** One scan, and the inputs of all the backfills that share it, compiled once for all of a node's shards. */
 final class ScanPlan {
@@ -33,20 +33,20 @@ final class ScanPlan {
     record Reader(RunningBackfill owner, CompiledFlow flow, List<Integer> targets) {}
 
     /** A pass that it serves. */
-record Member(RunningBackfill backfill, int passNumber) {
-Backfill.Pass pass() {
-return backfill.backfill.passes().get(passNumber);
-}
+    record Member(RunningBackfill backfill, int passNumber) {
+        Backfill.Pass pass() {
+            return backfill.backfill.passes().get(passNumber);
+        }
 
-Stream<StoreInput> inputs() {
-return backfill.backfill.inputs().filter(input -> Backfill.Pass.of(input).equals(pass()));
-}
-}
+        Stream<StoreInput> inputs() {
+            return backfill.backfill
+                    .inputs()
+                    .filter(input -> Backfill.Pass.of(input).equals(pass()));
+        }
+    }
 
-final List<Member> members;
+    final List<Member> members;
     final List<RunningBackfill> backfills;
-
-    
 
     final List<Target> targets = new ArrayList<>();
     final List<Reader> readers = new ArrayList<>();
@@ -62,18 +62,21 @@ final List<Member> members;
 
     ScannedSource source;
 
-/** @param chains as {@link Backfill#longestChains} gives them */
-ScanPlan(List<Member> members, Program program, Map<BackfillId, Integer> chains) {
-this.members = members;
-backfills = members.stream().map(Member::backfill).toList();
-priority = backfills.stream().mapToInt(each -> chains.get(each.backfill.id())).max().orElseThrow();
-pieceSize = new PieceSize(program.sizes().bufferRows());
-members.stream().flatMap(Member::inputs).forEach(input -> input.fill().ifPresent(fills::add));
-}
+    /** @param chains as {@link Backfill#longestChains} gives them */
+    ScanPlan(List<Member> members, Program program, Map<BackfillId, Integer> chains) {
+        this.members = members;
+        backfills = members.stream().map(Member::backfill).toList();
+        priority = backfills.stream()
+                .mapToInt(each -> chains.get(each.backfill.id()))
+                .max()
+                .orElseThrow();
+        pieceSize = new PieceSize(program.sizes().bufferRows());
+        members.stream().flatMap(Member::inputs).forEach(input -> input.fill().ifPresent(fills::add));
+    }
 
-boolean isWhole() {
-return members.getFirst().pass().whole();
-}
+    boolean isWhole() {
+        return members.getFirst().pass().whole();
+    }
 
     /** No epoch should wait for this. */
     BuildTask compiling(Program program) {
@@ -97,34 +100,37 @@ return members.getFirst().pass().whole();
         };
     }
 
-private void compile(Program program) {
-List<Flow> flows = SharedLookups.overOneSource(members.stream().flatMap(Member::inputs).map(StoreInput::flow).toList(), id -> program.node(id).store());
-var compiler = new VectorCompiler();
-members.forEach(member -> addReaders(member, flows, compiler));
-var columns = new BitSet();
-readers.forEach(reader -> columns.or(reader.flow.columns()));
-source = new ScannedSource(flows.getFirst().source(), columns, program);
-}
+    private void compile(Program program) {
+        List<Flow> flows = SharedLookups.overOneSource(
+                members.stream().flatMap(Member::inputs).map(StoreInput::flow).toList(),
+                id -> program.node(id).store());
+        var compiler = new VectorCompiler();
+        members.forEach(member -> addReaders(member, flows, compiler));
+        var columns = new BitSet();
+        readers.forEach(reader -> columns.or(reader.flow.columns()));
+        source = new ScannedSource(flows.getFirst().source(), columns, program);
+    }
 
-/**
- * A store may have two equal inputs, whose rows then count twice.
- *
- * @param flows for all readers
- */
-private void addReaders(Member member, List<Flow> flows, VectorCompiler compiler) {
-RunningBackfill running = member.backfill;
-var places = new HashMap<PartShape, Integer>();
-for (StoreInput own : member.inputs().toList()) {
-var input = new StoreInput(flows.get(readers.size()), own.accumulators(), own.fill());
-var flow = new CompiledFlow(input, running.backfill.target().operator(), compiler);
-for (PartShape part : flow.parts()) {
-if (places.putIfAbsent(part, targets.size()) == null) {
-targets.add(new Target(running, running.parts.indexOf(part), new AtomicInteger()));
-}
-}
-readers.add(new Reader(running, flow, flow.parts().stream().map(places::get).toList()));
-}
-}
+    /**
+     * A store may have two equal inputs, whose rows then count twice.
+     *
+     * @param flows for all readers
+     */
+    private void addReaders(Member member, List<Flow> flows, VectorCompiler compiler) {
+        RunningBackfill running = member.backfill;
+        var places = new HashMap<PartShape, Integer>();
+        for (StoreInput own : member.inputs().toList()) {
+            var input = new StoreInput(flows.get(readers.size()), own.accumulators(), own.fill());
+            var flow = new CompiledFlow(input, running.backfill.target().operator(), compiler);
+            for (PartShape part : flow.parts()) {
+                if (places.putIfAbsent(part, targets.size()) == null) {
+                    targets.add(new Target(running, running.parts.indexOf(part), new AtomicInteger()));
+                }
+            }
+            readers.add(new Reader(
+                    running, flow, flow.parts().stream().map(places::get).toList()));
+        }
+    }
 
     /** The backfills count it under these. */
     List<ScanId> ids() {

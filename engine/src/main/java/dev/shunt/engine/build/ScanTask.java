@@ -136,7 +136,9 @@ final class ScanTask implements BuildTask {
         piece = scan.take(plan.pieceSize.next(allowed), work);
         byte[] next = scan.position();
         for (int index = 0; index < plan.backfills.size(); index++) {
-            ranges.add(plan.backfills.get(index).pieceBegan(scan.shard, plan.members.get(index).passNumber(), next));
+            ranges.add(plan.backfills
+                    .get(index)
+                    .pieceBegan(scan.shard, plan.members.get(index).passNumber(), next));
         }
         isLast = next == null;
         owesNextTask = !isLast;
@@ -174,7 +176,11 @@ final class ScanTask implements BuildTask {
         for (int index = 0; index < plan.backfills.size(); index++) {
             plan.backfills
                     .get(index)
-                    .pieceEnded(ranges.get(index), scan.shard, plan.members.get(index).passNumber(), rowsRead());
+                    .pieceEnded(
+                            ranges.get(index),
+                            scan.shard,
+                            plan.members.get(index).passNumber(),
+                            rowsRead());
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.shunt.engine.build;
 
-import java.util.HashMap;
-import java.util.List;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,15 +20,15 @@ public record ShardSnapshot(
         SavedRanges saved,
         RunStore runs,
         RunStore temporaryRuns) {
-/** The first, with the stores of all. They are those of backfills that share a scan. */
-static ShardSnapshot ofAll(List<ShardSnapshot> all) {
-var now = new HashMap<StoreId, Map<String, Trace>>();
-var before = new HashMap<StoreId, Map<String, Trace>>();
-for (ShardSnapshot each : all.reversed()) {
-now.putAll(each.now);
-before.putAll(each.before);
-}
-ShardSnapshot first = all.getFirst();
-return new ShardSnapshot(now, before, first.saved, first.runs, first.temporaryRuns);
-}
+    /** The first, with the stores of all. They are those of backfills that share a scan. */
+    static ShardSnapshot ofAll(List<ShardSnapshot> all) {
+        var now = new HashMap<StoreId, Map<String, Trace>>();
+        var before = new HashMap<StoreId, Map<String, Trace>>();
+        for (ShardSnapshot each : all.reversed()) {
+            now.putAll(each.now);
+            before.putAll(each.before);
+        }
+        ShardSnapshot first = all.getFirst();
+        return new ShardSnapshot(now, before, first.saved, first.runs, first.temporaryRuns);
+    }
 }

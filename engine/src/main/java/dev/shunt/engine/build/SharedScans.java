@@ -35,27 +35,31 @@ public final class SharedScans {
         this.grant = grant;
     }
 
-/**
- * Leaves out those that had better wait for an akin one of their {@linkplain BackfillStages stage}. Nothing waits for ever, as that one itself waits only for earlier stages.
- *
- * @param ready those that can start
- * @param waiting those whose sources are not whole yet
- * @param all the dataflow's
- */
-public List<BackfillStart> worthStarting(List<BackfillStart> ready, List<BackfillStart> waiting, List<BackfillStart> all) {
-if (ready.isEmpty() || waiting.isEmpty()) {
-return ready;
-}
-var kins = new HashMap<BackfillId, Akin>();
-all.forEach(start -> kinOfDearestPass(start).ifPresent(kin -> kins.put(start.backfill().id(), kin)));
-var stages = new BackfillStages<>(backfillsOf(all), kins);
-Set<BackfillId> deferred = stages.deferred(backfillsOf(ready), backfillsOf(waiting));
-return ready.stream().filter(start -> !deferred.contains(start.backfill().id())).toList();
-}
+    /**
+     * Leaves out those that had better wait for an akin one of their {@linkplain BackfillStages stage}. Nothing waits for ever, as that one itself waits only for earlier stages.
+     *
+     * @param ready those that can start
+     * @param waiting those whose sources are not whole yet
+     * @param all the dataflow's
+     */
+    public List<BackfillStart> worthStarting(
+            List<BackfillStart> ready, List<BackfillStart> waiting, List<BackfillStart> all) {
+        if (ready.isEmpty() || waiting.isEmpty()) {
+            return ready;
+        }
+        var kins = new HashMap<BackfillId, Akin>();
+        all.forEach(start -> kinOfDearestPass(start)
+                .ifPresent(kin -> kins.put(start.backfill().id(), kin)));
+        var stages = new BackfillStages<>(backfillsOf(all), kins);
+        Set<BackfillId> deferred = stages.deferred(backfillsOf(ready), backfillsOf(waiting));
+        return ready.stream()
+                .filter(start -> !deferred.contains(start.backfill().id()))
+                .toList();
+    }
 
-private static List<Backfill> backfillsOf(List<BackfillStart> starts) {
-return starts.stream().map(BackfillStart::backfill).toList();
-}
+    private static List<Backfill> backfillsOf(List<BackfillStart> starts) {
+        return starts.stream().map(BackfillStart::backfill).toList();
+    }
 
     private Optional<Akin> kinOfDearestPass(BackfillStart start) {
         return start.backfill().passes().stream()
@@ -100,8 +104,11 @@ return starts.stream().map(BackfillStart::backfill).toList();
 
     /** A scan has one pass of a backfill at most, so that each of its pieces lies in one range. */
     private static boolean canShare(List<ScanPlan.Member> some, List<ScanPlan.Member> others) {
-        List<ScanPlan.Member> all = Stream.concat(some.stream(), others.stream()).toList();
-        List<Source> sources = all.stream().map(member -> member.pass().source()).toList();
-        return all.stream().map(ScanPlan.Member::backfill).distinct().count() == all.size() && SharedLookups.fit(sources);
+        List<ScanPlan.Member> all =
+                Stream.concat(some.stream(), others.stream()).toList();
+        List<Source> sources =
+                all.stream().map(member -> member.pass().source()).toList();
+        return all.stream().map(ScanPlan.Member::backfill).distinct().count() == all.size()
+                && SharedLookups.fit(sources);
     }
 }

@@ -18,9 +18,17 @@ import java.util.stream.Stream;
  * change, as below a patch. It stands still from the migration's start, and is owed all that its source has gained and lost since.
  *
  * @param awaited the backfills that must be done before its sources are whole
+ * @param origins of its store and of the forks that its held inputs read, or none if some of those are not kept fresh. Forks start equal to
+ *     their origins whenever they are made. So when this starts, its store is forked anew, and the held inputs are owed only what the
+ *     forks above differ in from their origins, and none of the writes since the migration's start
  */
 public record Backfill(
-        BackfillId id, StoreNode.Derived target, Set<StoreInput> held, List<Pass> passes, Set<BackfillId> awaited) {
+        BackfillId id,
+        StoreNode.Derived target,
+        Set<StoreInput> held,
+        List<Pass> passes,
+        Set<BackfillId> awaited,
+        Map<StoreId, StoreId> origins) {
 
     /** One way through a source, on each shard: through all its rows, or only those that differ from the migration's start. */
     public record Pass(Source source, boolean whole) {
@@ -40,7 +48,8 @@ public record Backfill(
                             .map(Pass::of)
                             .distinct()
                             .toList();
-                    return new Backfill(debt.id(), target, debt.held(), passes, debt.awaited());
+                    return new Backfill(
+                            debt.id(), target, debt.held(), passes, debt.awaited(), order.originsFor(target.store()));
                 }))
                 .toList();
     }

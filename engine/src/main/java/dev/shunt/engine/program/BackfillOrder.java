@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds which stores have a backfill, and which backfills wait for which. Attaching rows to a store tells none of its readers, so each
@@ -47,6 +49,42 @@ final class BackfillOrder {
 
     Optional<Debt> debtOf(StoreId store) {
         return Optional.ofNullable(debts.get(store));
+    }
+
+    /** As {@link Backfill#origins} has them. */
+    Map<StoreId, StoreId> originsFor(Store.Derived store) {
+        var origins = new HashMap<StoreId, Optional<StoreId>>();
+        origins.put(store.id(), freshOriginOf(store));
+        for (StoreInput input : debts.get(store.id()).held) {
+            forEachStoreRead(input.flow(), (read, accumulators) -> {
+                if (isOwed(read, accumulators)) {
+                    origins.put(read, freshOriginOf((Store.Derived) stores.get(read)));
+                }
+            });
+        }
+        return origins.containsValue(Optional.empty())
+                ? Map.of()
+                : origins.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, each -> each.getValue().orElseThrow()));
+    }
+
+    /** Empty unless it is a fork, and the epochs keep up all that it starts with. A rebuild stops stores, and a retained version may be freed. */
+    private Optional<StoreId> freshOriginOf(Store.Derived fork) {
+        List<Integer> inherited =
+                liveInputs(fork).flatMap(input -> input.accumulators().stream()).toList();
+        return fork.forkOf()
+                .filter(id -> stores.get(id) instanceof Store.Derived origin
+                        && liveInputs(origin).findAny().isPresent()
+                        && liveInputs(origin)
+                                .flatMap(input -> input.accumulators().stream())
+                                .toList()
+                                .containsAll(inherited)
+                        && !isOwed(id, inherited));
+    }
+
+    private static Stream<StoreInput> liveInputs(Store.Derived store) {
+        return store.inputs().stream().filter(input -> input.fill().isEmpty());
     }
 
     /** Those of these stores that a held input feeds, in a part that they have already. */
@@ -95,7 +133,7 @@ final class BackfillOrder {
         // altogether, and gets
         // them in the background.
         if (store.forkOf().isPresent()) {
-            store.inputs().stream().filter(input -> input.fill().isEmpty()).forEach(held::add);
+            liveInputs(store).forEach(held::add);
         }
         debts.put(store.id(), new Debt(new BackfillId(store.id().number(), fill.getAsInt()), held, awaited));
     }

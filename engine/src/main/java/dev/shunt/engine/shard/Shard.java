@@ -72,7 +72,7 @@ public final class Shard {
         Map<Integer, Long> writtenBefore = migrationWrites();
         ShardGuard guard = epoch.forShard(id);
         try {
-            backfills.begin(step, guard.unlimited()).forEach(this::countWritten);
+            backfills.begin(program, step, guard.unlimited()).forEach(this::countWritten);
             return new ShardEpoch(this, program, backfills, guard, writtenBefore);
         } catch (StoreFailure failure) {
             throw failure.inBackfill();

@@ -8,6 +8,7 @@ import dev.shunt.engine.build.ScanPoint;
 import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
+import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.storage.ShardState;
@@ -56,6 +57,9 @@ public final class ShardBackfill {
     private static final byte NOTHING_SAVED = 0;
     private static final byte RANGES_SAVED = 1;
     private static final byte IS_ATTACHED = 2;
+
+    /** The cohort of all that are forked anew in one epoch. Afterwards each has one to itself. */
+    private static final long FORKED_NOW = Long.MIN_VALUE;
 
     private final ShardState state;
     private final Space buffer;
@@ -149,7 +153,11 @@ public final class ShardBackfill {
     }
 
     public BackfillStart asStart() {
-        return new BackfillStart(backfill, phase == Phase.SUSPENDED, cohort);
+        return new BackfillStart(backfill, phase == Phase.SUSPENDED, forksAnew() ? FORKED_NOW : cohort);
+    }
+
+    private boolean forksAnew() {
+        return phase == Phase.WAITING && !backfill.origins().isEmpty();
     }
 
     /** Takes the same backfill from another program. */
@@ -174,7 +182,10 @@ public final class ShardBackfill {
         }
     }
 
-    ShardSnapshot start() {
+    ShardSnapshot start(Program program) {
+        if (forksAnew()) {
+            forkAnew(program);
+        }
         if (phase == Phase.WAITING) {
             snapshotStores().forEach(store -> state.put(snapshot(store), state.traces(Space.of(store))));
         }
@@ -185,6 +196,17 @@ public final class ShardBackfill {
                 saved(),
                 state.runs(),
                 state.temporaryRuns());
+    }
+
+    /** Leaves its store, and what its held inputs start from, as if the migration began now. */
+    private void forkAnew(Program program) {
+        Function<StoreId, Map<String, Trace>> atFirst = store -> program.node(store)
+                .operator()
+                .adopt(state.traces(Space.of(backfill.origins().getOrDefault(store, store))));
+        state.put(target.space(), atFirst.apply(backfill.store()));
+        heldStores().forEach(store -> state.put(before(store), atFirst.apply(store)));
+        cohort = ~id().number();
+        record(NOTHING_SAVED);
     }
 
     private Map<StoreId, Map<String, Trace>> read(Stream<StoreId> stores, Function<StoreId, Space> spaces) {

@@ -65,7 +65,7 @@ public final class ShardBackfills {
      *
      * @return the rows that it has attached, by their store's number
      */
-    Map<Integer, Long> begin(BuildStep step, WorkContext work) {
+    Map<Integer, Long> begin(Program program, BuildStep step, WorkContext work) {
         var attached = new TreeMap<Integer, Long>();
         var snapshots = new TreeMap<BackfillId, ShardSnapshot>();
         for (ShardBackfill own : backfills.values()) {
@@ -80,7 +80,7 @@ public final class ShardBackfills {
         }
         for (ShardBackfill own : backfills.values()) {
             if (step.starting().contains(own.id())) {
-                snapshots.put(own.id(), own.start());
+                snapshots.put(own.id(), own.start(program));
             }
         }
         if (!snapshots.isEmpty()) {

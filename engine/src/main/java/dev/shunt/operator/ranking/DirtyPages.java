@@ -2,8 +2,6 @@ package dev.shunt.operator.ranking;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
-import dev.shunt.batch.Positions;
-import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,9 +106,9 @@ final class DirtyPages extends StagedCursor {
         Results results = calculation.evaluate(slice, around(old, false), around(now, true), pass, memoryOfResults);
 
         var own = new Results.Span(slice.find(first.start), slice.findEnd(last.end));
-Results.Span reached = results.around(own);
-// A dirty neighbour counts on all of these rows being done.
-int until = nextDirty != null && Arrays.equals(last.end, nextDirty.start) ? own.until() : reached.until();
+        Results.Span reached = results.around(own);
+        // A dirty neighbour counts on all of these rows being done.
+        int until = nextDirty != null && Arrays.equals(last.end, nextDirty.start) ? own.until() : reached.until();
         var span = new Results.Span(
                 Math.max(reached.from(), slice.find(given)),
                 Math.min(until, slice.findEnd(nextDirty == null ? range.end() : nextDirty.start)));

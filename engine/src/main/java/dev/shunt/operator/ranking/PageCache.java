@@ -22,23 +22,23 @@ final class PageCache {
     private static final int BYTES_OF_A_WIDE_ROW = 1 << 10;
     private static final int MOST_BYTES_KEPT = 256 << 10;
 
-/** The rows of a page as it was before it was revised, and perhaps cut. */
-private record Revised(PositionRange range, PartitionSlice rows) {
-boolean reaches(byte[] end) {
-return range.end().length == 0 || (end.length > 0 && Arrays.compareUnsigned(end, range.end()) <= 0);
-}
-}
+    /** The rows of a page as it was before it was revised, and perhaps cut. */
+    private record Revised(PositionRange range, PartitionSlice rows) {
+        boolean reaches(byte[] end) {
+            return range.end().length == 0 || (end.length > 0 && Arrays.compareUnsigned(end, range.end()) <= 0);
+        }
+    }
 
     private final Calculation calculation;
     private final RankingPass pass;
     private final PageIndex index;
     private final byte[] partition;
     private final NavigableMap<byte[], RowPage> held = new TreeMap<>(Arrays::compareUnsigned);
-    
-/** By their starts. They are computed next, and need not be read again for that. */
-private final NavigableMap<byte[], Revised> revised = new TreeMap<>(Arrays::compareUnsigned);
 
-private long revisedBytes;
+    /** By their starts. They are computed next, and need not be read again for that. */
+    private final NavigableMap<byte[], Revised> revised = new TreeMap<>(Arrays::compareUnsigned);
+
+    private long revisedBytes;
 
     PageCache(Calculation calculation, RankingPass pass, PageIndex index, byte[] partition) {
         this.calculation = calculation;
@@ -53,11 +53,13 @@ private long revisedBytes;
 
     /** Null after the last. */
     RowPage next(RowPage page) {
-        if (page.isLast()) {
-return null;
-}
-RowPage known = valueOf(held.floorEntry(page.end));
-return known != null && known.reaches(page.end) ? known : hold(index.findNext(partition, page.end));
+        return page.isLast() ? null : at(page.end);
+    }
+
+    /** The same where all later pages may be needed too. */
+    private RowPage nextOfMany(RowPage page) {
+        RowPage known = valueOf(held.floorEntry(page.end));
+        return known != null && known.reaches(page.end) ? known : hold(index.findNext(partition, page.end));
     }
 
     /** Null before the first. */
@@ -77,13 +79,11 @@ return known != null && known.reaches(page.end) ? known : hold(index.findNext(pa
 
     RowPage at(byte[] position) {
         RowPage known = valueOf(held.floorEntry(position));
-        return known != null && known.reaches(position)
-                ? known
-                : hold(index.find(partition, position));
+        return known != null && known.reaches(position) ? known : hold(index.find(partition, position));
     }
 
     private RowPage hold(RowPage found) {
-if (found == null) {
+        if (found == null) {
             var whole = new RowPage(partition);
             for (RowPage.Moment moment : List.of(whole.before, whole.after)) {
                 moment.prefix = calculation.nothingAround().prefix();
@@ -92,11 +92,11 @@ if (found == null) {
             return hold(whole);
         }
         if (pass.goal() == RankingPass.Goal.READ) {
-found.before.summary = null;
-found.changed = true;
-}
-held.putIfAbsent(found.start, found);
-return found;
+            found.before.summary = null;
+            found.changed = true;
+        }
+        held.putIfAbsent(found.start, found);
+        return found;
     }
 
     /** The first dirty page from a position on, or null. In a read all are dirty. */
@@ -122,11 +122,12 @@ return found;
     /** Its rows, slice by slice, and then null. */
     Supplier<PartitionSlice> read(PositionRange range) {
         Revised known = valueOf(revised.floorEntry(range.start()));
-if (known == null || !known.reaches(range.end())) {
-return pass.scan(range)::next;
-}
-boolean isWhole = Arrays.equals(range.start(), known.range.start()) && Arrays.equals(range.end(), known.range.end());
-return new ArrayDeque<>(List.of(isWhole ? known.rows : known.rows.within(range)))::poll;
+        if (known == null || !known.reaches(range.end())) {
+            return pass.scan(range)::next;
+        }
+        boolean isWhole =
+                Arrays.equals(range.start(), known.range.start()) && Arrays.equals(range.end(), known.range.end());
+        return new ArrayDeque<>(List.of(isWhole ? known.rows : known.rows.within(range)))::poll;
     }
 
     /** Gives no rows. It sums up a page's rows anew, and cuts it if it has grown. */
@@ -139,7 +140,7 @@ return new ArrayDeque<>(List.of(isWhole ? known.rows : known.rows.within(range))
         for (RowPage page = valueOf(held.firstEntry()); page != null; page = valueOf(held.higherEntry(page.start))) {
             Object[] prefix = prefixAfter(page.after);
             if (!page.isLast() && !Arrays.equals(prefix, prefixAfter(page.before))) {
-                next(page).after.prefix = prefix;
+                nextOfMany(page).after.prefix = prefix;
                 pass.work().check();
             }
         }
@@ -250,7 +251,7 @@ return new ArrayDeque<>(List.of(isWhole ? known.rows : known.rows.within(range))
 
         private void add(PartitionSlice slice) {
             long bytes = slice.rows().heapBytes();
-long rowSize = 1 + bytes / slice.size() / BYTES_OF_A_WIDE_ROW;
+            long rowSize = 1 + bytes / slice.size() / BYTES_OF_A_WIDE_ROW;
             for (int from = 0, until; from < slice.size(); from = until) {
                 if (pieces.getLast().size >= wantedSize()) {
                     pieces.add(new RowPage(boundBefore(slice.rows(), from)));
@@ -264,7 +265,7 @@ long rowSize = 1 + bytes / slice.size() / BYTES_OF_A_WIDE_ROW;
             }
             earlierRows = slice.rows();
             revisedBytes += bytes;
-if (revisedBytes <= MOST_BYTES_KEPT) {
+            if (revisedBytes <= MOST_BYTES_KEPT) {
                 read.add(slice);
             }
         }
@@ -292,10 +293,14 @@ if (revisedBytes <= MOST_BYTES_KEPT) {
         }
 
         private void finish() {
-if (revisedBytes <= MOST_BYTES_KEPT) {
-byte[] start = pieces.getFirst().start;
-revised.put(start, new Revised(new PositionRange(partition, start, end), PartitionSlice.concatenate(pass.shape(), read)));
-}
+            if (revisedBytes <= MOST_BYTES_KEPT) {
+                byte[] start = pieces.getFirst().start;
+                revised.put(
+                        start,
+                        new Revised(
+                                new PositionRange(partition, start, end),
+                                PartitionSlice.concatenate(pass.shape(), read)));
+            }
             if (pieces.size() > 1 && pieces.getLast().size < wantedSize()) {
                 RowPage rest = pieces.removeLast();
                 RowPage last = pieces.getLast();

@@ -1,11 +1,11 @@
 package dev.shunt.operator.ranking;
 
-import dev.shunt.batch.Positions;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Trace;
@@ -30,12 +30,12 @@ import java.util.TreeMap;
  */
 final class PageIndex {
     /** Consecutive pages of one partition. */
-@SuppressWarnings("ArrayRecordComponent") // They are never compared.
-private record Stretch(byte[] partition, WeightedBatch rows) {
-static final Stretch NONE = new Stretch(null, WeightedBatch.EMPTY);
-}
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+    private record Stretch(byte[] partition, WeightedBatch rows) {
+        static final Stretch NONE = new Stretch(null, WeightedBatch.EMPTY);
+    }
 
-private final Trace stored;
+    private final Trace stored;
     private final int keyWidth;
     private final WorkContext work;
     private final BitSet columns = new BitSet();
@@ -45,9 +45,9 @@ private final Trace stored;
     private final Map<byte[], RowPage> lastPages = new TreeMap<>(Arrays::compareUnsigned);
 
     private Stretch recent = Stretch.NONE;
-private Stretch ending = Stretch.NONE;
+    private Stretch ending = Stretch.NONE;
 
-PageIndex(Trace stored, WorkContext work) {
+    PageIndex(Trace stored, WorkContext work) {
         this.stored = stored;
         this.work = work;
         keyWidth = stored.shape().partitionWidth();
@@ -76,58 +76,65 @@ PageIndex(Trace stored, WorkContext work) {
         }
     }
 
-/** The stored page that has a position. Null if the partition has no pages. */
-RowPage find(byte[] partition, byte[] position) {
-RowPage known = atHand(partition, position, false);
-return known != null ? known : scan(partition, PositionRange.within(partition).from(positionOf(partition, position)));
-}
+    /** The stored page that has a position. Null if the partition has no pages. */
+    RowPage find(byte[] partition, byte[] position) {
+        RowPage known = atHand(partition, position, false);
+        return known != null
+                ? known
+                : scan(partition, PositionRange.within(partition).from(positionOf(partition, position)));
+    }
 
-/** The same for the page that starts there. Those after it are often needed too, as for a running sum, so it first tries the partition's last. */
-RowPage findNext(byte[] partition, byte[] position) {
-RowPage known = atHand(partition, position, false);
-if (known == null && !Arrays.equals(ending.partition, partition)) {
-ending = read(partition, PositionRange.within(partition));
-}
-return known != null ? known : find(partition, position);
-}
+    /** The same for the page that starts there. Those after it are often needed too, as for a running sum, so it first tries the partition's last. */
+    RowPage findNext(byte[] partition, byte[] position) {
+        RowPage known = atHand(partition, position, false);
+        if (known == null && !Arrays.equals(ending.partition, partition)) {
+            ending = read(partition, PositionRange.within(partition));
+        }
+        return known != null ? known : find(partition, position);
+    }
 
-/** The same for the page that ends there. */
-RowPage findBefore(byte[] partition, byte[] position) {
-RowPage known = atHand(partition, position, true);
-return known != null ? known : scan(partition, PositionRange.within(partition).after(positionOf(partition, position)));
-}
+    /** The same for the page that ends there. */
+    RowPage findBefore(byte[] partition, byte[] position) {
+        RowPage known = atHand(partition, position, true);
+        return known != null
+                ? known
+                : scan(partition, PositionRange.within(partition).after(positionOf(partition, position)));
+    }
 
-private RowPage scan(byte[] partition, PositionRange range) {
-recent = read(partition, range);
-return recent.rows.size() == 0 ? null : decode(partition, recent.rows, 0);
-}
+    private RowPage scan(byte[] partition, PositionRange range) {
+        recent = read(partition, range);
+        return recent.rows.size() == 0 ? null : decode(partition, recent.rows, 0);
+    }
 
-private Stretch read(byte[] partition, PositionRange range) {
-return new Stretch(partition, SliceScan.nextRows(stored.scan(range, columns, work)));
-}
+    private Stretch read(byte[] partition, PositionRange range) {
+        return new Stretch(partition, SliceScan.nextRows(stored.scan(range, columns, work)));
+    }
 
-/** Null unless it has been read already. */
-private RowPage atHand(byte[] partition, byte[] position, boolean endsThere) {
-RowPage last = lastPages.get(partition);
-if (last != null && !endsThere && Arrays.compareUnsigned(last.start, position) <= 0) {
-return last;
-}
-RowPage found = among(recent, partition, position, endsThere);
-return found != null ? found : among(ending, partition, position, endsThere);
-}
+    /** Null unless it has been read already. */
+    private RowPage atHand(byte[] partition, byte[] position, boolean endsThere) {
+        RowPage last = lastPages.get(partition);
+        if (last != null && !endsThere && Arrays.compareUnsigned(last.start, position) <= 0) {
+            return last;
+        }
+        RowPage found = among(recent, partition, position, endsThere);
+        return found != null ? found : among(ending, partition, position, endsThere);
+    }
 
-private RowPage among(Stretch pages, byte[] partition, byte[] position, boolean endsThere) {
-if (!Arrays.equals(pages.partition, partition)) {
-return null;
-}
-String wanted = rest(partition, position);
-int row = Positions.first(0, pages.rows.size(), each -> ((String) pages.rows.get(keyWidth, each)).compareTo(wanted) < (endsThere ? 0 : 1));
-if (row == pages.rows.size()) {
-return null;
-}
-RowPage page = decode(partition, pages.rows, row);
-return (endsThere ? Arrays.equals(page.end, position) : page.reaches(position)) ? page : null;
-}
+    private RowPage among(Stretch pages, byte[] partition, byte[] position, boolean endsThere) {
+        if (!Arrays.equals(pages.partition, partition)) {
+            return null;
+        }
+        String wanted = rest(partition, position);
+        int row = Positions.first(
+                0,
+                pages.rows.size(),
+                each -> ((String) pages.rows.get(keyWidth, each)).compareTo(wanted) < (endsThere ? 0 : 1));
+        if (row == pages.rows.size()) {
+            return null;
+        }
+        RowPage page = decode(partition, pages.rows, row);
+        return (endsThere ? Arrays.equals(page.end, position) : page.reaches(position)) ? page : null;
+    }
 
     private RowPage decode(byte[] partition, WeightedBatch rows, int row) {
         var start = new ByteWriter();

@@ -3,8 +3,6 @@ package dev.shunt.operator.ranking;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
-import java.util.BitSet;
-import java.util.List;
 
 /** The changes of one large partition. First its pages are brought up to date, and then the rows of the dirty ones are computed. */
 final class PagedPartition extends StagedCursor {

@@ -1,12 +1,12 @@
 package dev.shunt.operator.ranking;
 
-import java.util.Arrays;
-import dev.shunt.value.ByteWriter;
+import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.Positions;
-import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -101,32 +101,37 @@ record PartitionSlice(RowOrder order, WeightedBatch rows, long[] before, long[] 
     }
 
     /** The first row from a position on. */
-static int find(RowOrder order, WeightedBatch rows, byte[] position) {
-var scratch = new ByteWriter();
-return Positions.first(0, rows.size(), row -> order.compare(rows, row, position, scratch) >= 0);
-}
+    static int find(RowOrder order, WeightedBatch rows, byte[] position) {
+        var scratch = new ByteWriter();
+        return Positions.first(0, rows.size(), row -> order.compare(rows, row, position, scratch) >= 0);
+    }
 
-/** The same for the end of a range, which is empty if there is none. */
-static int findEnd(RowOrder order, WeightedBatch rows, byte[] end) {
-return end.length == 0 ? rows.size() : find(order, rows, end);
-}
+    /** The same for the end of a range, which is empty if there is none. */
+    static int findEnd(RowOrder order, WeightedBatch rows, byte[] end) {
+        return end.length == 0 ? rows.size() : find(order, rows, end);
+    }
 
-int find(byte[] position) {
-return find(order, rows, position);
-}
+    int find(byte[] position) {
+        return find(order, rows, position);
+    }
 
-int findEnd(byte[] end) {
-return findEnd(order, rows, end);
-}
+    int findEnd(byte[] end) {
+        return findEnd(order, rows, end);
+    }
 
-/** Of a slice of one partition. */
-PartitionSlice within(PositionRange range) {
-int from = find(range.start());
-int until = findEnd(range.end());
-return new PartitionSlice(order, rows.slice(from, until), Arrays.copyOfRange(before, from, until), Arrays.copyOfRange(after, from, until), new int[] {0, until - from});
-}
+    /** Of a slice of one partition. */
+    PartitionSlice within(PositionRange range) {
+        int from = find(range.start());
+        int until = findEnd(range.end());
+        return new PartitionSlice(
+                order,
+                rows.slice(from, until),
+                Arrays.copyOfRange(before, from, until),
+                Arrays.copyOfRange(after, from, until),
+                new int[] {0, until - from});
+    }
 
-static boolean showsAny(long[] weights, int from, int until) {
+    static boolean showsAny(long[] weights, int from, int until) {
         for (int row = from; row < until; row++) {
             if (weights[row] > 0) {
                 return true;

@@ -1,9 +1,9 @@
 package dev.shunt.operator.ranking;
 
-import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.ByteWriter;
@@ -20,7 +20,14 @@ import java.util.List;
  * @param resultColumn the last of a store's row, which follows those that were fed
  */
 record RankingPass(
-        Goal goal, Trace stored, Trace added, WeightedBatch addedToPartition, BitSet read, BitSet given, int resultColumn, WorkContext work) {
+        Goal goal,
+        Trace stored,
+        Trace added,
+        WeightedBatch addedToPartition,
+        BitSet read,
+        BitSet given,
+        int resultColumn,
+        WorkContext work) {
     enum Goal {
         /** The new state, and how the rows change. */
         CHANGES,
@@ -51,12 +58,12 @@ record RankingPass(
         var all = new BitSet();
         all.set(0, shape().width());
         return new RankingPass(goal, stored, added, addedToPartition, all, given, resultColumn, work);
-}
+    }
 
-/** For one partition. These are all its added rows, with all their columns. */
-RankingPass ofPartition(WeightedBatch rows) {
-return new RankingPass(goal, stored, added, rows, read, given, resultColumn, work);
-}
+    /** For one partition. These are all its added rows, with all their columns. */
+    RankingPass ofPartition(WeightedBatch rows) {
+        return new RankingPass(goal, stored, added, rows, read, given, resultColumn, work);
+    }
 
     BatchCursor scanAdded(List<PositionRange> ranges) {
         return ranges.size() == 1 ? added.scan(ranges.getFirst(), read, work) : added.read(ranges, read, work);
@@ -64,18 +71,21 @@ return new RankingPass(goal, stored, added, rows, read, given, resultColumn, wor
 
     SliceScan scan(PositionRange range) {
         return new SliceScan(shape(), stored.scan(range, read, work), addedIn(range), work);
-}
+    }
 
-/** The range lies within one partition. */
-BatchCursor addedIn(PositionRange range) {
-if (addedToPartition == null) {
-return added.scan(range, read, work);
-}
-RowOrder order = shape().order();
-int from = PartitionSlice.find(order, addedToPartition, range.start());
-int until = PartitionSlice.findEnd(order, addedToPartition, range.end());
-return from == until ? BatchCursor.NONE : BatchCursor.of(addedToPartition.slice(from, until), work.sizes().batchRows());
-}
+    /** The range lies within one partition. */
+    BatchCursor addedIn(PositionRange range) {
+        if (addedToPartition == null) {
+            return added.scan(range, read, work);
+        }
+        RowOrder order = shape().order();
+        int from = PartitionSlice.find(order, addedToPartition, range.start());
+        int until = PartitionSlice.findEnd(order, addedToPartition, range.end());
+        return from == until
+                ? BatchCursor.NONE
+                : BatchCursor.of(
+                        addedToPartition.slice(from, until), work.sizes().batchRows());
+    }
 
     byte[] partitionOf(WeightedBatch rows, int row) {
         return leadingParts(shape().partitionWidth(), rows, row);

@@ -46,11 +46,13 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
 
     @Override
     BatchCursor ofLarge(byte[] partition) {
-return ofLarge(pass, partition);
-}
+        return ofLarge(pass, partition);
+    }
 
-private BatchCursor ofLarge(RankingPass own, byte[] partition) {
-return operator.keepsPages() ? new PagedPartition(operator.calculation(), own, index, PositionRange.within(partition)) : new RankScan((RankFunction) operator.calculation(), own, partition);
+    private BatchCursor ofLarge(RankingPass own, byte[] partition) {
+        return operator.keepsPages()
+                ? new PagedPartition(operator.calculation(), own, index, PositionRange.within(partition))
+                : new RankScan((RankFunction) operator.calculation(), own, partition);
     }
 
     /** Where nothing reads the changes, only pages are kept up, so that a later reader's first change does not read a whole partition. */

@@ -76,11 +76,11 @@ final class RowPage {
     }
 
     /** Whether it ends after a position. */
-boolean reaches(byte[] position) {
-return isLast() || Arrays.compareUnsigned(position, end) < 0;
-}
+    boolean reaches(byte[] position) {
+        return isLast() || Arrays.compareUnsigned(position, end) < 0;
+    }
 
-/** Whether its rows, or those whose frames reach them, may have other results. */
+    /** Whether its rows, or those whose frames reach them, may have other results. */
     boolean isDirty() {
         return changed || !Arrays.equals(before.prefix, after.prefix) || !Arrays.equals(before.suffix, after.suffix);
     }

@@ -105,8 +105,8 @@ final class SmallPartitions extends StagedCursor {
         }
         if (next == from) {
             next++;
-WeightedBatch own = added.slice(addedStarts[from], addedStarts[next]);
-return ofLarge.apply(pass.ofPartition(own), pass.partitionOf(own, 0));
+            WeightedBatch own = added.slice(addedStarts[from], addedStarts[next]);
+            return ofLarge.apply(pass.ofPartition(own), pass.partitionOf(own, 0));
         }
         int[] starts = results.slice.starts();
         return results.changes(starts[from - first], starts[next - first]);

@@ -1,6 +1,5 @@
 package dev.shunt.operator.ranking;
 
-import java.util.function.Function;
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.algebra.window.Folds;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -316,33 +316,34 @@ final class WindowFunctions implements Calculation {
         @Override
         Span around(Span dirty) {
             boolean earlierStay = areBounded(Frame::end) && Arrays.equals(old.around.prefix(), now.around.prefix());
-boolean laterStay = areBounded(Frame::start) && Arrays.equals(old.around.suffix(), now.around.suffix());
-var rows = new Span(earlierStay ? firstChange(dirty) : dirty.from(), laterStay ? endOfChanges(dirty) : dirty.until());
+            boolean laterStay = areBounded(Frame::start) && Arrays.equals(old.around.suffix(), now.around.suffix());
+            var rows = new Span(
+                    earlierStay ? firstChange(dirty) : dirty.from(), laterStay ? endOfChanges(dirty) : dirty.until());
             Span one = old.around(rows);
             Span other = now.around(rows);
             return new Span(Math.min(one.from(), other.from()), Math.max(one.until(), other.until()));
         }
 
         private boolean areBounded(Function<Frame, Frame.Bound> side) {
-for (ShownRows.Frames each : now.frames) {
-if (!side.apply(each.frame()).isBounded()) {
-return false;
-}
-}
-return true;
-}
+            for (ShownRows.Frames each : now.frames) {
+                if (!side.apply(each.frame()).isBounded()) {
+                    return false;
+                }
+            }
+            return true;
+        }
 
-/** Unless a frame runs from the partition's start, a change in the middle of a page needs no other page. */
-private int endOfChanges(Span dirty) {
-for (int row = slice.size() - 1; row >= dirty.from(); row--) {
-if (slice.before()[row] != slice.after()[row]) {
-return Math.min(row + 1, dirty.until());
-}
-}
-return dirty.until();
-}
+        /** Unless a frame runs from the partition's start, a change in the middle of a page needs no other page. */
+        private int endOfChanges(Span dirty) {
+            for (int row = slice.size() - 1; row >= dirty.from(); row--) {
+                if (slice.before()[row] != slice.after()[row]) {
+                    return Math.min(row + 1, dirty.until());
+                }
+            }
+            return dirty.until();
+        }
 
-/** Unless a frame runs to the partition's end, an append leaves the rest of its page alone. */
+        /** Unless a frame runs to the partition's end, an append leaves the rest of its page alone. */
         private int firstChange(Span dirty) {
             int first = Arrays.mismatch(slice.before(), 0, dirty.until(), slice.after(), 0, dirty.until());
             return Math.max(first, dirty.from());

@@ -66,7 +66,8 @@ class RankingOperatorTest {
     private int spread;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("engine.seeds", 200));
+        // In these, a page that shows no row at one moment lies between dirty ones.
+        return LongStream.concat(LongStream.of(263, 776), LongStream.range(0, Long.getLong("engine.seeds", 200)));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -143,6 +144,20 @@ class RankingOperatorTest {
                 .returns(1, WeightedBatch::size)
                 .returns(new ArrayValue(List.of(BigDecimal.valueOf(50_001))), row -> row.get(4, 0));
         assertThat(work.rowsRead() - read).isLessThan(5_000);
+    }
+
+    @Test
+    void anInsertInTheMiddleOfAPageReadsThatPageOnce() {
+        WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);
+        var rig = new RankingRig(
+                sumOver(Frame.rows(new Frame.Bound(Frame.Side.PRECEDING, 1L), Frame.Bound.CURRENT)), FED, work);
+        rig.apply(rig.additions(ones(0, 160)), Batches.allColumns());
+        rig.seal(true);
+        long read = work.rowsRead();
+
+        assertThat(rig.apply(rig.additions(ones(80, 81)), Batches.allColumns())).isNotEmpty();
+
+        assertThat(work.rowsRead() - read).isLessThan(50);
     }
 
     @Test
