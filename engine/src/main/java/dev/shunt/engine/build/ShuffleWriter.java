@@ -11,9 +11,18 @@ final class ShuffleWriter {
     /** After adding up rows has saved less than a third, so many buffers of that part are sent as they are. */
     private static final int BUFFERS_NOT_TRIED = 15;
 
+    private static final long BYTES_IN_THE_CACHE = 1 << 20;
+
+    /** Less is not worth packing for a shard. */
+    private static final long BYTES_OF_A_CHUNK = 64 << 10;
+
     private final ScanPlan.Target target;
     private final PartShape shape;
     private final Capacity capacity;
+
+    /** As the old and the new rows of a patch do. */
+    private final boolean mayCancel;
+
     private final Consumer<WeightedBatch[]> shuffle;
     private final List<WeightedBatch> pieces = new ArrayList<>();
     private int rowCount;
@@ -25,6 +34,7 @@ final class ShuffleWriter {
         this.target = target;
         this.shape = target.backfill().parts.get(target.part());
         this.capacity = capacity;
+        mayCancel = !target.backfill().backfill.held().isEmpty();
         this.shuffle = shuffle;
     }
 
@@ -34,10 +44,17 @@ final class ShuffleWriter {
             pieces.add(own);
             rowCount += own.size();
             bytes += own.heapBytes();
-            if (rowCount >= capacity.rows || bytes >= capacity.bytes) {
+            if (rowCount >= capacity.rows || bytes >= capacity.bytes || outgrowsTheCache()) {
                 flush();
             }
         }
+    }
+
+    /** Only rows that are added up gain by waiting for more. */
+    private boolean outgrowsTheCache() {
+        return bytes >= Math.max(BYTES_IN_THE_CACHE, BYTES_OF_A_CHUNK * capacity.shardCount)
+                && (shape.accumulators().isEmpty() || target.buffersToSkip().get() > 0)
+                && !mayCancel;
     }
 
     void flush() {

@@ -128,6 +128,9 @@ public final class ColumnPacker {
                     dictionary.size(),
                     out);
         } else {
+            if (common == null) {
+                prefetch(vector, until);
+            }
             out.writeByte(PackedColumns.PLAIN);
             packValues(vector, from, until, out);
         }
@@ -143,7 +146,7 @@ public final class ColumnPacker {
     /** After a sort, neighbouring rows' texts lie far apart. */
     private void prefetch(Vector vector, int rows) {
         if (vector instanceof Utf8Vector texts) {
-            prefetched += texts.prefetch(rows);
+            prefetched += texts.prefetch(0, rows);
         } else if (((Vector.Coded) vector).dictionary().length > rows) {
             for (int row = 0; row < rows; row++) {
                 prefetched += vector.get(row) instanceof String text && !text.isEmpty() ? text.charAt(0) : 0;

@@ -94,14 +94,20 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
 
     /** NULL equals NULL. */
     public boolean isEqual(int row, Utf8Vector other, int otherRow) {
-        if (spans[row] == other.spans[otherRow] && bytes == other.bytes) {
+        return areEqual(spans[row], other, other.spans[otherRow]);
+    }
+
+    boolean areEqual(long span, Utf8Vector other, long otherSpan) {
+        if (span == otherSpan && bytes == other.bytes) {
             return true;
         }
-        int length = length(row);
-        if (length != other.length(otherRow) || length == 0) {
-            return length == other.length(otherRow) && isNull(row) == other.isNull(otherRow);
+        int length = (int) span;
+        if (length != (int) otherSpan || length == 0) {
+            return length == (int) otherSpan && (span == NULL) == (otherSpan == NULL);
         }
-        return sharedBytes(start(row), other, other.start(otherRow), length) == length;
+        int start = (int) (span >>> Integer.SIZE);
+        int otherStart = (int) (otherSpan >>> Integer.SIZE);
+        return sharedBytes(start, other, otherStart, length) == length;
     }
 
     /** The span of the bytes with which the texts of {@code rows[from]} up to {@code rows[until]} all begin. Null stands for all rows. */
@@ -174,60 +180,11 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         return distinct(0, Math.min(size, Dictionary.SAMPLED_ROWS)).count();
     }
 
-    /** Its table grows with the distinct texts, so that it stays in the cache while they are few. */
     Vectors.Distinct distinct(int from, int until) {
-        var codes = new int[until - from];
-        // A row that shares its bytes with an earlier one has, in place of a hash, the complement of that one's place.
-        var recent = new int[Math.min(1 << 12, 2 * Integer.highestOneBit(codes.length | 1))];
-        for (int row = from; row < until; row++) {
-            int slot = (start(row) * Dictionary.GOLDEN_RATIO >>> Short.SIZE) & (recent.length - 1);
-            boolean shares = row > from && spans[from + recent[slot]] == spans[row];
-            codes[row - from] = shares ? ~recent[slot] : hash(row) & Integer.MAX_VALUE;
-            recent[slot] = row - from;
-        }
-        var table = new int[Math.min(1 << 12, 4 * Integer.highestOneBit(codes.length | 1))];
-        var firsts = new int[table.length / 2];
-        var hashes = new int[firsts.length];
-        int count = 0;
-        for (int row = from; row < until; row++) {
-            int hash = codes[row - from];
-            if (hash < 0) {
-                codes[row - from] = codes[~hash];
-                continue;
-            }
-            int slot = hash & (table.length - 1);
-            while (table[slot] != 0
-                    && !(hashes[table[slot] - 1] == hash && isEqual(row, this, firsts[table[slot] - 1]))) {
-                slot = (slot + 1) & (table.length - 1);
-            }
-            if (table[slot] == 0) {
-                hashes[count] = hash;
-                firsts[count++] = row;
-                table[slot] = count;
-            }
-            codes[row - from] = table[slot] - 1;
-            if (count == firsts.length) {
-                firsts = Arrays.copyOf(firsts, 4 * count);
-                hashes = Arrays.copyOf(hashes, 4 * count);
-                table = tableOf(hashes, count);
-            }
-        }
-        return new Vectors.Distinct(select(firsts, count), count, codes);
+        return new DistinctTexts(this, from, until).find();
     }
 
-    private static int[] tableOf(int[] hashes, int count) {
-        var table = new int[2 * hashes.length];
-        for (int code = 0; code < count; code++) {
-            int slot = hashes[code] & (table.length - 1);
-            while (table[slot] != 0) {
-                slot = (slot + 1) & (table.length - 1);
-            }
-            table[slot] = code + 1;
-        }
-        return table;
-    }
-
-    private int hash(int row) {
+    int hash(int row) {
         long hash = length(row);
         for (int at = start(row), left = length(row); left > 0; at += Long.BYTES, left -= Long.BYTES) {
             hash = (Long.rotateLeft(hash, 29) ^ word(at) >>> (Byte.SIZE * Math.max(0, Long.BYTES - left)))
@@ -251,9 +208,9 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
     }
 
     /** Brings the texts into the processor's cache. In this short loop the misses overlap. The result means nothing. */
-    int prefetch(int size) {
+    int prefetch(int from, int until) {
         int sum = 0;
-        for (int row = 0; row < size; row++) {
+        for (int row = from; row < until; row++) {
             int start = start(row);
             int length = length(row);
             sum += length == 0 ? 0 : bytes[start] ^ bytes[start + length - 1];
