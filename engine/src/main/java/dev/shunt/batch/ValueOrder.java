@@ -9,10 +9,10 @@ import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
 
 /** Compares two values as their bytes in a position would compare. Longs and text need not be encoded for that. */
-final class ValueOrder {
+public final class ValueOrder {
     private ValueOrder() {}
 
-    static int compare(RowOrder.Part part, Vector left, int leftRow, Vector right, int rightRow) {
+    public static int compare(RowOrder.Part part, Vector left, int leftRow, Vector right, int rightRow) {
         if (left instanceof Vector.Longs one
                 && right instanceof Vector.Longs other
                 && one.form() == other.form()

@@ -1,7 +1,9 @@
 package dev.shunt.trace;
 
 import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
@@ -14,6 +16,9 @@ import java.util.BitSet;
 final class Splice {
     /** The other runs may have one in so many of the rows. */
     private static final int SHARE_OF_OTHERS = 4;
+
+    /** The same if each costs a binary search. */
+    private static final int SHARE_OF_SEARCHED = 12;
 
     private final long[] keys;
     private final int mainFrom;
@@ -34,11 +39,12 @@ final class Splice {
         untouched = new int[mainUntil - mainFrom];
     }
 
-    /** Null unless the rows are of that kind, and their leading key is a long. They must be of several runs. */
+    /** Null unless the rows are of that kind. They must be of several runs. */
     static WeightedBatch trySum(BatchShape shape, FoundRows found, BitSet columns) {
         int[] main = found.rowsOfRunAt(found.size() / 2);
-        long[] keys =
-                SHARE_OF_OTHERS * (found.size() - main[1] + main[0]) > found.size() ? null : leadingKeys(shape, found);
+        long[] keys = SHARE_OF_OTHERS * (found.size() - main[1] + main[0]) > found.size()
+                ? null
+                : leadingKeys(shape, found, main);
         if (keys == null) {
             return null;
         }
@@ -52,20 +58,45 @@ final class Splice {
                 shape, all, found.select(splice.summed, splice.summedCount).sum(columns));
     }
 
-    /** The first part in which the rows differ. */
-    private static long[] leadingKeys(BatchShape shape, FoundRows found) {
+    /** Longs that are in the order of the first part in which the rows differ. */
+    private static long[] leadingKeys(BatchShape shape, FoundRows found, int[] main) {
         for (RowOrder.Part part : shape.order().parts()) {
-            if (!(part instanceof RowOrder.Key key)
-                    || key.descending()
-                    || !(found.column(key.column()) instanceof Vector.Longs longs)
-                    || longs.nulls() != null) {
+            if (!(part instanceof RowOrder.Key key)) {
                 return null;
+            }
+            Vector values = found.column(key.column());
+            if (key.descending() || !(values instanceof Vector.Longs longs) || longs.nulls() != null) {
+                return SHARE_OF_SEARCHED * (found.size() - main[1] + main[0]) > found.size()
+                        ? null
+                        : placesAmong(key, values, main[0], main[1], found.size());
             }
             if (!Arrays.equals(longs.values(), 1, found.size(), longs.values(), 0, found.size() - 1)) {
                 return longs.values();
             }
         }
         return null;
+    }
+
+    /** For other values, such as texts. A row of the main run stands for its place, and the others are searched for among those. */
+    private static long[] placesAmong(RowOrder.Key key, Vector values, int mainFrom, int mainUntil, int size) {
+        var places = new long[size];
+        for (int row = mainFrom; row < mainUntil; row++) {
+            places[row] = 2L * row + 1;
+        }
+        for (int index = 0; index < size - mainUntil + mainFrom; index++) {
+            int other = index < mainFrom ? index : index + mainUntil - mainFrom;
+            int first = Positions.first(
+                    mainFrom, mainUntil, row -> ValueOrder.compare(key, values, row, values, other) >= 0);
+            places[other] = 2L * first;
+            for (int row = first;
+                    row < mainUntil
+                            && places[row] != places[other]
+                            && ValueOrder.compare(key, values, row, values, other) == 0;
+                    row++) {
+                places[row] = places[other];
+            }
+        }
+        return places;
     }
 
     private void divide() {
