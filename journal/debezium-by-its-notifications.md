@@ -9,7 +9,7 @@ and read everything again when a row came late.
 |---|---|
 | More inference from the rows | An omitted table and an empty one have the same records. |
 | Ask the origin, and compare | It needs a login there, and whoever has one can use the PostgreSQL source. It cannot read the origin as of the source's position. |
-| Have the heartbeat's query send the catalog | It would show `DROP TABLE`. But `VACUUM FULL` looks like a rewrite, and would cost a snapshot of every table. It does nothing for MySQL. |
+| Have the heartbeat's query send the catalog | It would show `DROP TABLE`. But `VACUUM FULL` looks like a rewrite, and would cost a snapshot of every table. It does nothing for MySQL. It was [added later](debezium-reads-the-catalog.md). |
 | **Demand notifications** | They give each start of the connector, and each snapshot's beginning, tables, counts and end. |
 
 A row belongs to the snapshot between whose two notifications the connector stamped it. No row is taken before the snapshot is over, so one that was abandoned needs no undoing.

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -21,12 +24,41 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a source demands of a real connector of Debezium's. Each test has a table and a connector of one name. */
 class ConnectorIT {
+    /** What is done to a table of this name, and how its source names that. */
+    private record Unsent(String table, String ddl, String cause) {}
+
+    private static final List<Unsent> UNSENT = List.of(
+            new Unsent("dropped", "DROP TABLE @; CREATE TEMP TABLE @ (id INT)", "it was dropped, or"),
+            new Unsent("replaced", "DROP TABLE @; CREATE TABLE @ (LIKE kept INCLUDING ALL)", "took its name"),
+            new Unsent("rewritten", "ALTER TABLE @ ALTER n TYPE INT USING n + 1", "it was rewritten"),
+            new Unsent("readded", "ALTER TABLE @ DROP n, ADD n INT", "column n was dropped"),
+            new Unsent("relabelled", "ALTER TYPE @_mood RENAME VALUE 'old' TO 'new'", "column mood was"),
+            new Unsent("swapped", """
+                    ALTER TABLE @ RENAME n TO x; ALTER TABLE @ ADD n INT; UPDATE @ SET n = 7;
+                    ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n""", "columns had other names"),
+            new Unsent("inherited", "CREATE TABLE heir () INHERITS (@)", "other tables inherit"),
+            new Unsent("parts_attached", """
+                    CREATE TABLE @_3 (LIKE @); INSERT INTO @_3 VALUES (3);
+                    ALTER TABLE @ ATTACH PARTITION @_3 FOR VALUES IN (3)""", "a partition was attached"),
+            new Unsent("parts_detached", "ALTER TABLE @ DETACH PARTITION @_1", "attached, detached or dropped"),
+            new Unsent("parts_dropped", "DROP TABLE @_1", "attached, detached or dropped"),
+            new Unsent("parts_truncated", "TRUNCATE @_1", "truncated, and that was not sent"));
+
+    private static final List<String> ALTERED = Stream.concat(
+                    Stream.of("kept", "parts_kept", "unwatched"),
+                    UNSENT.stream().map(Unsent::table))
+            .toList();
+
     private static final String GRAPH = SourceRig.REJECTS + """
             CREATE TABLE defaults (id INT PRIMARY KEY, n INT DEFAULT 5);
             CREATE TABLE late (id INT PRIMARY KEY, n INT);
             CREATE TABLE killed (id INT PRIMARY KEY, n INT);
             CREATE TABLE odd (id INT PRIMARY KEY, grid INT[], ratio FLOAT8, term INTERVAL, words TEXT[]);
-            """;
+            CREATE TABLE skipped (id INT PRIMARY KEY);
+            """
+            + ALTERED.stream()
+                    .map("CREATE TABLE %s (id INT PRIMARY KEY, n INT, mood TEXT);"::formatted)
+                    .collect(Collectors.joining());
 
     @TempDir
     private static Path folder;
@@ -170,6 +202,106 @@ class ConnectorIT {
                 "column ratio",
                 "column term",
                 "column words");
+    }
+
+    @Test
+    void ddlThatChangesRowsUnsentStopsItsSourceBeforeLaterWritesUntilANewSnapshot() {
+        connector = "ddl";
+        ALTERED.forEach(this::createToAlter);
+        connect.connect(connector, origin, Map.of());
+        var sources = new HashMap<>(Map.of("kept", connect.source(connector, Optional.empty(), "kept")));
+        UNSENT.forEach(each -> sources.put(each.table, connect.source(connector, Optional.empty(), each.table)));
+        rig.declare(sources);
+        sources.keySet().forEach(table -> rig.awaitRows("TABLE " + table, "1 1 old"));
+
+        origin.execute("ALTER TABLE unwatched ALTER n TYPE INT USING 0");
+        UNSENT.forEach(each -> origin.execute((each.ddl + "; INSERT INTO @ VALUES (2)").replace("@", each.table)));
+        for (Unsent each : UNSENT) {
+            rig.await(each.table, State.STOPPED, each.cause);
+            rig.awaitRows("TABLE " + each.table, "1 1 old");
+        }
+
+        // None of this loses a row, also for a table that is followed only afterwards.
+        origin.execute(
+                "ALTER TYPE kept_mood ADD VALUE 'new'; ALTER TABLE kept ADD x INT DEFAULT 1; CREATE INDEX ON kept (n)");
+        origin.execute("CREATE TABLE third PARTITION OF parts_kept FOR VALUES IN (3)");
+        origin.execute(
+                "TRUNCATE kept; INSERT INTO kept VALUES (2, 2, 'new'); INSERT INTO parts_kept VALUES (3, 3, 'old')");
+        rig.awaitRows("TABLE kept", "2 2 new");
+        rig.declare(Map.of(
+                "kept", connect.source(connector, Optional.empty(), "kept", "parts_kept"),
+                "unwatched", connect.source(connector, Optional.empty(), "unwatched")));
+        rig.awaitSame(origin, "TABLE parts_kept ORDER BY 1");
+        rig.await("unwatched", State.STOPPED, "it was rewritten");
+
+        origin.execute("""
+                CREATE TABLE brief PARTITION OF parts_kept FOR VALUES IN (4); INSERT INTO brief VALUES (4); DROP TABLE brief;
+                SELECT pg_stat_force_next_flush()""");
+        rig.await("kept", State.STOPPED, "between two heartbeats");
+
+        connect.takeAnotherSnapshot(connector, origin, "");
+        eventually(() -> assertThat(broker.keys("ddl.public.unwatched")).hasSize(2));
+        rig.admin.resetSource("unwatched");
+        rig.awaitRows("TABLE unwatched", "1 0 old");
+
+        origin.execute("""
+                ALTER PUBLICATION dbz_publication SET (publish = 'insert'); DELETE FROM unwatched;
+                ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, delete, truncate')""");
+        rig.await("unwatched", State.STOPPED, "the publication was edited");
+    }
+
+    @Test
+    void soDoesATruncationThatWasSkippedBeforeAnyCheckOfTheSettings() {
+        connector = "skipped";
+        origin.execute("INSERT INTO skipped VALUES (1)");
+        stopAfterASnapshot();
+        connect.connect(connector, origin, Map.of("skipped.operations", "t"));
+        connect.resume(connector);
+        origin.execute("TRUNCATE skipped; INSERT INTO skipped VALUES (2)");
+        eventually(() -> assertThat(broker.keys("skipped.public.skipped")).hasSize(2));
+        connect.connect(connector, origin, Map.of());
+
+        rig.declare(Map.of("source", connect.source(connector, Optional.empty(), "skipped")));
+
+        rig.await("source", State.STOPPED, "truncated, and that was not sent");
+    }
+
+    @Test
+    void andALabelOrAColumnThatIsUsedAndReplacedBetweenTwoHeartbeats() {
+        connector = "between";
+        createToAlter("relabelled");
+        origin.execute("ALTER TABLE readded DROP mood");
+        stopAfterASnapshot();
+        origin.execute("ALTER TYPE relabelled_mood ADD VALUE 'brief'");
+        origin.execute("""
+                UPDATE relabelled SET mood = 'brief'; ALTER TYPE relabelled_mood RENAME VALUE 'brief' TO 'new';
+                ALTER TABLE readded ADD mood TEXT; INSERT INTO readded VALUES (1, 1, 'brief');
+                ALTER TABLE readded DROP mood, ADD mood TEXT""");
+        connect.resume(connector);
+
+        rig.declare(Map.of(
+                "label", connect.source(connector, Optional.empty(), "relabelled"),
+                "column", connect.source(connector, Optional.empty(), "readded")));
+
+        rig.await("label", State.STOPPED, "a label of column mood was renamed");
+        rig.await("column", State.STOPPED, "column mood was dropped");
+    }
+
+    private void stopAfterASnapshot() {
+        connect.connect(connector, origin, Map.of());
+        connect.awaitStreaming(connector, origin);
+        eventually(() -> assertThat(broker.keys(connector + ".transaction")).isNotEmpty());
+        connect.stop(connector);
+    }
+
+    private void createToAlter(String table) {
+        String partitions = """
+                PARTITION BY LIST (id);
+                CREATE TABLE @_1 PARTITION OF @ FOR VALUES IN (1); CREATE TABLE @_2 PARTITION OF @ FOR VALUES IN (2)""";
+        origin.execute(
+                """
+                DROP TABLE @; CREATE TYPE @_mood AS ENUM ('old'); CREATE TABLE @ (id INT PRIMARY KEY, n INT, mood @_mood) %s;
+                INSERT INTO @ VALUES (1, 1, 'old')""".formatted(table.startsWith("parts") ? partitions : "").replace("@", table));
     }
 
     private LocalCluster.Result run(String setting, String command, String... flags) throws IOException {

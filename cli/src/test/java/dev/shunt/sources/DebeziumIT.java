@@ -38,6 +38,7 @@ class DebeziumIT {
             CREATE TABLE debit (id INT PRIMARY KEY, n INT);
             CREATE TABLE credit (id INT PRIMARY KEY, n INT);
             CREATE TABLE entries (n INT);
+            CREATE TABLE split (id INT PRIMARY KEY);
             CREATE TABLE growing (id INT PRIMARY KEY, n INT /* more */);
             CREATE TABLE keyless (n INT /* more */);
             """;
@@ -196,7 +197,6 @@ class DebeziumIT {
         origin.execute("CREATE TABLE unused (id INT PRIMARY KEY)");
         follow(Map.of(), "unused");
         rig.await("source", State.STREAMING, "no topic yet: " + name + ".public.unused");
-        assertThat(rig.status("source").detail()).contains("sees no DROP TABLE or rewrite");
         origin.execute("INSERT INTO unused VALUES (1)");
         rig.awaitRows("TABLE unused", "1");
     }
@@ -251,6 +251,20 @@ class DebeziumIT {
 
         rig.await("source", State.STOPPED, "was inserted during the snapshot, which has one just like it");
         rig.awaitRows("TABLE entries", "1");
+    }
+
+    @Test
+    void orIfAPartitionIsAttachedAfterItsTableWasRead() throws Exception {
+        origin.execute("""
+                CREATE TABLE split (id INT PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE one PARTITION OF split FOR VALUES IN (1); INSERT INTO one VALUES (1);
+                CREATE TABLE two (id INT PRIMARY KEY); INSERT INTO two VALUES (2)""");
+        followWithAGate("public.split,public.gate", "split");
+        rig.awaitRows("TABLE split", "1");
+
+        snapshotOnTheSameSlot("ALTER TABLE split ATTACH PARTITION two FOR VALUES IN (2)");
+
+        rig.await("source", State.STOPPED, "altered during the connector's snapshot");
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
  */
 class DebeziumOrderIT {
-    private static final int CASES = 40;
+    private static final int CASES = 44;
     private static final String LEFT_OUT = "__debezium_unavailable_value";
 
     @TempDir
@@ -50,6 +51,9 @@ class DebeziumOrderIT {
     private final Map<String, String> headers = new HashMap<>();
     private long clock = System.currentTimeMillis();
     private boolean awaitsEachRecord = true;
+    /** What the reading of the catalog at a snapshot claims to see: all that the case will commit. */
+    private String visible = "999999:999999:";
+
     private int lastSnapshot;
     /** By table, the rows of that snapshot so far. */
     private final Map<String, Integer> counts = new HashMap<>();
@@ -83,6 +87,8 @@ class DebeziumOrderIT {
         settings.put("notification.sink.topic.name", name + ".notifications");
         broker.createTopic(name + ".notifications", 1);
         broker.createTopic(name + ".transaction", 1);
+        broker.createTopic(name + ".message", 1);
+        broker.createTopic(name, 1);
         broker.createTopic(topic("a"), 2);
         broker.createTopic(topic("b"), 1);
     }
@@ -590,6 +596,7 @@ class DebeziumOrderIT {
         String block = "{\"id\":\"%s\",\"data_collection_order\":1}";
         String first = "file=binlog.000001,pos=200";
         String second = "3e11fa47-71ca-11e1-9e33-c80aa9429562:7";
+        useMySql();
         followAfterASnapshot();
         for (int run = 0; run < 2; run++) {
             send("b", 0, null, change.formatted("t", 0, 100, null, null));
@@ -608,6 +615,39 @@ class DebeziumOrderIT {
     }
 
     @Test
+    void mysqlsDdlStopsTheSourceBeforeLaterChangesIfItMayHaveChangedRows() throws Exception {
+        String ddl = """
+                {"source":{"snapshot":null},"databaseName":"public","ddl":"ALTER TABLE b %s",
+                "tableChanges":[{"type":"ALTER","id":"\\"public\\".\\"b\\""}]}""";
+        useMySql();
+        followAfterASnapshot();
+        produce(name, 0, null, ddl.formatted("ADD w INT DEFAULT 1"));
+        change(1, 1, "b", 0, "u", 1, "x");
+        end(1, "b", 1);
+        awaitRows("a 1 old", "b 1 x");
+        produce(name, 0, null, ddl.formatted("DROP v, ADD v TEXT"));
+        change(2, 1, "b", 0, "c", 2, "y");
+        end(2, "b", 1);
+        rig.await("source", State.STOPPED, "column v was dropped");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 x");
+    }
+
+    @Test
+    void aTransactionWaitsForAReadingOfTheCatalogThatSawItAndFollowsNoLostOne() throws Exception {
+        String reading = "{\"rank\":%d,\"previous\":%d,\"visible\":\"9:9:\",\"tables\":0}";
+        visible = "1:9:1";
+        followAfterASnapshot();
+        change(1, 1, "b", 0, "u", 1, "x");
+        end(1, "b", 1);
+        rig.await("source", State.STREAMING, "waits for the heartbeat's next reading");
+        logMessage(clock, reading.formatted(3, 2));
+        rig.await("source", State.STREAMING, "lacks some of the heartbeat's readings");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+        logMessage(clock, reading.formatted(2, 1));
+        awaitRows("a 1 old", "b 1 x");
+    }
+
+    @Test
     void aTopicOfTransactionsWithSeveralPartitionsStopsTheSource() throws Exception {
         emptySnapshot(1);
         broker.growTopic(name + ".transaction", 2);
@@ -623,6 +663,12 @@ class DebeziumOrderIT {
         end(1, "k", 1);
         follow("k");
         rig.await("source", State.STOPPED, "has no key, and so no place in the order");
+    }
+
+    private void useMySql() {
+        settings.put("connector.class", "MySqlConnector");
+        settings.put("bigint.unsigned.handling.mode", "precise");
+        settings.remove("snapshot.locking.mode");
     }
 
     private void followAfterASnapshot() throws Exception {
@@ -731,6 +777,31 @@ class DebeziumOrderIT {
                             "" + table.getValue()));
         }
         announce("COMPLETED", millis, Map.of());
+        describeTables(millis);
+    }
+
+    /** As either kind of origin would. */
+    private void describeTables(long millis) throws Exception {
+        for (String table : counts.keySet()) {
+            logMessage(millis, """
+                    {"rank":1,"facts":{"public.%s":{"oid":1,"newerThanSnapshot":false,
+                    "root":[["1",true,"","",0]],"partitions":[[1,null,1,null,null]]}}}""".formatted(table));
+            produceAt(millis, name, """
+                    {"source":{"snapshot":"true"},"ddl":"CREATE TABLE %1$s (id INT, v TEXT)",
+                    "tableChanges":[{"type":"CREATE","id":"\\"public\\".\\"%1$s\\""}]}""".formatted(table));
+        }
+        logMessage(millis, "{\"rank\":1,\"visible\":\"%s\",\"tables\":%d}".formatted(visible, counts.size()));
+    }
+
+    private void logMessage(long millis, String content) throws Exception {
+        produceAt(millis, name + ".message", """
+                {"source":{"lsn":99999999},"message":{"prefix":"shunt.dbz_publication","content":"%s"}}""".formatted(
+                        Base64.getEncoder().encodeToString(content.getBytes(StandardCharsets.UTF_8))));
+    }
+
+    private void produceAt(long millis, String topic, String value) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, Long.valueOf(millis), (String) null, value))
+                .get();
     }
 
     private void announce(String type, long millis, Map<String, String> more) throws Exception {
@@ -738,8 +809,7 @@ class DebeziumOrderIT {
         data.put("connector_name", name);
         String value = Json.write(Map.of(
                 "aggregate_type", "Initial Snapshot", "type", type, "timestamp", millis, "additional_data", data));
-        producer.send(new ProducerRecord<>(name + ".notifications", 0, Long.valueOf(millis), (String) null, value))
-                .get();
+        produceAt(millis, name + ".notifications", value);
     }
 
     private String snapshotRow(int id, String marker) {

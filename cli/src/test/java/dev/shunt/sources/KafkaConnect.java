@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
 import java.net.URI;
@@ -25,17 +26,18 @@ import java.util.stream.Collectors;
 /** A real, standalone worker of Kafka Connect with Debezium's PostgreSQL connector, run from the tests' class path. */
 final class KafkaConnect implements AutoCloseable {
     /** What a source demands of its connector. */
-    static final Map<String, String> FAITHFUL = Map.of(
-            "provide.transaction.metadata", "true",
-            "skipped.operations", "none",
-            "notification.enabled.channels", "sink",
-            "notification.sink.topic.name", "notifications",
-            "heartbeat.interval.ms", "500",
-            "heartbeat.action.query", "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
-            "interval.handling.mode", "string",
-            "publish.via.partition.root", "true",
-            "value.converter", "org.apache.kafka.connect.json.JsonConverter",
-            "value.converter.replace.null.with.default", "false");
+    static final Map<String, String> FAITHFUL = Map.ofEntries(
+            Map.entry("provide.transaction.metadata", "true"),
+            Map.entry("skipped.operations", "none"),
+            Map.entry("notification.enabled.channels", "sink"),
+            Map.entry("notification.sink.topic.name", "notifications"),
+            Map.entry("heartbeat.interval.ms", "500"),
+            Map.entry("heartbeat.action.query", HeartbeatQuery.of("dbz_publication")),
+            Map.entry("snapshot.locking.mode", "shared"),
+            Map.entry("interval.handling.mode", "string"),
+            Map.entry("publish.via.partition.root", "true"),
+            Map.entry("value.converter", "org.apache.kafka.connect.json.JsonConverter"),
+            Map.entry("value.converter.replace.null.with.default", "false"));
 
     private static final String SETTINGS = """
             bootstrap.servers=%s

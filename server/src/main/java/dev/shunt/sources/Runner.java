@@ -175,9 +175,6 @@ final class Runner {
     private static String detail(ReaderActivity activity, SourceSpec spec, boolean isConnectorIdle) {
         if (isConnectorIdle) {
             return activity.detail() + " (its connector is not running)";
-        } else if (activity.state() == State.STREAMING
-                && spec.kafka().flatMap(SourceSpec.Kafka::connector).isPresent()) {
-            return activity.detail() + " (follows logged rows; sees no DROP TABLE or rewrite by ALTER TABLE)";
         }
         return spec.kafka().flatMap(SourceSpec.Kafka::follows).isPresent()
                 ? (activity.detail() + " (follows only its topics)").strip()

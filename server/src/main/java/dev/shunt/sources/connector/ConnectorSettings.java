@@ -50,7 +50,12 @@ final class ConnectorSettings {
     Map<String, String> forReader() {
         var some = new TreeMap<String, String>();
         FOR_READER.forEach(name -> get(name).ifPresent(value -> some.put(name, value)));
+        some.put("publication.name", publication());
         return some;
+    }
+
+    String publication() {
+        return get("publication.name").orElse("dbz_publication");
     }
 
     SortedSet<String> names() {

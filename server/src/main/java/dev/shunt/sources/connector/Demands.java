@@ -2,6 +2,7 @@ package dev.shunt.sources.connector;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +52,14 @@ final class Demands {
             set("plugin.name", "pgoutput"),
             set("interval.handling.mode", "string"),
             set("publish.via.partition.root", "true"),
-            // A snapshot lands with the first transaction after it, and a quiet database has no other.
+            // Nothing lands before a heartbeat has read the catalog.
             new Demand("heartbeat.interval.ms", false, "1000", millis -> millis.matches("0*[1-9]\\d*")),
-            new Demand(
-                    "heartbeat.action.query",
-                    false,
-                    "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
-                    _ -> true),
+            // The heartbeat's messages are read as Base64.
+            keep("binary.handling.mode", "bytes", "base64"),
+            // Or a partition could be written and dropped before the snapshot has reached its table.
+            set("snapshot.locking.mode", "shared"),
+            // With the others it goes on from a slot that has lost changes.
+            keep("offset.mismatch.strategy", "no_validation", "trust_offset"),
             keep("slot.drop.on.stop", "false"),
             // With "always" it reads on a slot that exists, and so each table at another moment.
             keep("snapshot.mode", "initial", "when_needed"),
@@ -68,12 +70,17 @@ final class Demands {
             keep("snapshot.mode", "initial", "always", "when_needed"),
             // Without a lock, its rows are not of its place in the log.
             keep("snapshot.locking.mode", "minimal", "minimal_percona", "extended"),
+            keep("include.schema.changes", "true"),
+            keep("schema.history.internal.skip.unparseable.ddl", "false"),
+            keep("schema.history.internal.store.only.captured.tables.ddl", "false"),
+            keep("schema.history.internal.store.only.captured.databases.ddl", "false"),
             keep("inconsistent.schema.handling.mode", "fail"));
 
     /** These drop, alter or reroute records, in ways that only their authors know. */
     private static final Pattern FORBIDDEN =
             Pattern.compile("transforms|converters|post\\.processors|message\\.key\\.columns"
                     + "|topic\\.naming\\.strategy|transaction\\.metadata\\.factory"
+                    + "|message\\.prefix\\.(in|ex)clude\\.list|.*\\.ddl\\.filter"
                     + "|column\\.(mask\\.with|truncate\\.to)\\.\\d+\\.chars|column\\.mask\\.hash\\..*");
 
     /** The name of one that hashes a column ends in its secret. */
@@ -81,6 +88,7 @@ final class Demands {
 
     private static final Pattern UNESCAPED_COMMA = Pattern.compile("(?<!\\\\),");
 
+    private static final String HEARTBEAT = "heartbeat.action.query";
     private static final String OVERRIDES = "snapshot.select.statement.overrides";
     private static final String SNAPSHOT_LIST = "snapshot.include.collection.list";
 
@@ -120,6 +128,14 @@ final class Demands {
                 .sorted()
                 .flatMap(topic -> whyNotFilled(topic, settings, isPostgres ? "schema" : "database").stream())
                 .forEach(unmet::add);
+        String query = HeartbeatQuery.of(settings.publication());
+        if (isPostgres
+                && !query.equals(settings.get(HEARTBEAT)
+                        .orElse("")
+                        .replaceAll("\\s+", " ")
+                        .replaceFirst(" ?;$", ""))) {
+            unmet.add("set %s to \"%s\"".formatted(HEARTBEAT, query));
+        }
         return unmet;
     }
 

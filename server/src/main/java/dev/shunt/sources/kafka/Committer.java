@@ -22,13 +22,15 @@ final class Committer {
             LogPoints commits,
             LogPoints uncounted,
             Snapshots.Seen snapshots,
-            Optional<Resumes.Pause> pause) {}
+            Optional<Resumes.Pause> pause,
+            SchemaWatch.Watched schema) {}
 
     private final Sink sink;
     private final List<OriginTable> tables;
     private final Ends ends;
     private final Snapshots snapshots;
     private final Resumes resumes;
+    private final SchemaWatch schema;
     private final Intake intake;
     /** Whether the sink has a part of a transaction. */
     private boolean isOpen;
@@ -44,6 +46,7 @@ final class Committer {
             Ends ends,
             Snapshots snapshots,
             Resumes resumes,
+            SchemaWatch schema,
             Intake intake,
             Offsets committed) {
         this.sink = sink;
@@ -51,6 +54,7 @@ final class Committer {
         this.ends = ends;
         this.snapshots = snapshots;
         this.resumes = resumes;
+        this.schema = schema;
         this.intake = intake;
         this.committed = committed;
     }
@@ -84,7 +88,8 @@ final class Committer {
                 ends.commits(),
                 ends.uncounted(),
                 snapshots.seen(),
-                resumes.unjudged()));
+                resumes.unjudged(),
+                schema.state()));
     }
 
     /** All before the trouble is committed, and the sink drops the rest. */
@@ -133,6 +138,11 @@ final class Committer {
         return new Offsets(
                 topics,
                 Optional.of(new Offsets.Origin(
-                        transactions, moment.commits, moment.uncounted, moment.snapshots, moment.pause)));
+                        transactions,
+                        moment.commits,
+                        moment.uncounted,
+                        moment.snapshots,
+                        moment.pause,
+                        Optional.of(moment.schema))));
     }
 }

@@ -74,8 +74,10 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
             LogPoints commits,
             LogPoints uncounted,
             Snapshots.Seen snapshots,
-            Optional<Resumes.Pause> pause) {
+            Optional<Resumes.Pause> pause,
+            Optional<SchemaWatch.Watched> schema) {
         Origin {
+            schema = Objects.requireNonNullElse(schema, Optional.empty());
             pause = Objects.requireNonNullElse(pause, Optional.empty());
         }
     }

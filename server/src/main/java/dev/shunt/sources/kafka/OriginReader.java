@@ -48,6 +48,7 @@ final class OriginReader {
     private final List<OriginTable> tables = new ArrayList<>();
     private final Ends ends;
     private final Resumes resumes;
+    private final SchemaWatch schema;
     private final Intake intake;
     private final Committer committer;
     /** Those that have no position, until the source has caught up. */
@@ -92,16 +93,20 @@ final class OriginReader {
         ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
         ends = openEnds(origin);
         resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
+        Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
+        schema = isPostgres
+                ? new CatalogWatch(prefix, connector.get("publication.name"), tables, snapshots, watched)
+                : new DdlWatch(prefix, tables, snapshots, watched);
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
                 holes,
                 Stream.concat(
-                                Stream.of(notifications.topic(), ends.topic()),
+                                Stream.of(notifications.topic(), ends.topic(), schema.topic()),
                                 tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
-        committer = new Committer(sink, tables, ends, snapshots, resumes, intake, committed);
+        committer = new Committer(sink, tables, ends, snapshots, resumes, schema, intake, committed);
     }
 
     private void add(SourceSpec.Kafka spec, Target target, Optional<Offsets.Topic> position, Holes holes) {
@@ -117,7 +122,8 @@ final class OriginReader {
                 start.isEmpty(),
                 holes,
                 snapshots,
-                overlap));
+                overlap,
+                (table, change) -> schema.note(table, change)));
         if (position.isEmpty()) {
             newcomers.add(tables.getLast());
         }
@@ -150,6 +156,7 @@ final class OriginReader {
             if (lapse().isPresent() || tables.stream().anyMatch(OriginTable::isReadAgain)) {
                 beginCatchingUp();
             } else {
+                schema.check();
                 committer.markWhole();
                 committer.commit();
             }
@@ -233,6 +240,13 @@ final class OriginReader {
         } else if (ahead.filter(others -> ends.offset() >= offsetOf(others)).isPresent()) {
             return Step.MADE;
         }
+        schema.readFor(end);
+        if (!intake.isSettled()) {
+            return Step.NEEDS_RECORDS;
+        } else if (end.filter(this::awaitsSchema).isPresent()) {
+            awaited = Optional.of(schema.awaited());
+            return Step.NEEDS_A_ROUND;
+        }
         long due = Math.min(before - 1, end.map(Ends.End::sentMillis).orElseGet(this::firstUnendedMillis));
         // What follows a snapshot may be of another log, and would pass for a repeat.
         Predicate<Change> waits = change -> isHeld(change)
@@ -254,6 +268,11 @@ final class OriginReader {
             return finish(end.get(), snapshot);
         }
         return snapshot.isPresent() ? beginSnapshot(snapshot.get()) : rest();
+    }
+
+    /** The last before a snapshot cannot wait for what follows that. They are taken, and land with later ones or are replaced. */
+    private boolean awaitsSchema(Ends.End end) {
+        return !schema.admits(end) && ahead.isEmpty() && snapshots.next().isEmpty();
     }
 
     /** Whether this is a row of a snapshot that has ended here, or may lie behind one that is not known yet. */
@@ -310,6 +329,7 @@ final class OriginReader {
             }
         }
         requireNothingDropped(end);
+        schema.pass(end);
         awaited = Optional.empty();
         ends.pass(isCounted);
         tables.forEach(OriginTable::writeStaged);
@@ -359,6 +379,8 @@ final class OriginReader {
         } else if (overlap.isOpen()) {
             awaited = Optional.of(
                     "it waits for a transaction from after the connector's snapshot, such as a heartbeat's");
+        } else if (!schema.isSettled()) {
+            awaited = Optional.of(schema.awaited());
         }
         endTransaction(true);
         return Step.NEEDS_A_ROUND;
@@ -412,6 +434,7 @@ final class OriginReader {
         isInSnapshot = true;
         ends.startOver();
         resumes.startOver();
+        schema.startOver();
         tables.forEach(OriginTable::beginSnapshot);
         if (report.outcome() == Outcome.ABANDONED) {
             spoil("the connector did not finish its snapshot");
@@ -474,15 +497,21 @@ final class OriginReader {
     /** If the tables may stand here, it is also where the source has caught up. */
     private void endTransaction(boolean mayStandHere) {
         tables.forEach(OriginTable::writeStaged);
-        if (intake.hasOpenHoles() || overlap.isOpen() || !mayStandHere) {
+        boolean isJudged = schema.isSettled() || tables.stream().anyMatch(OriginTable::isSpoilt);
+        if (intake.hasOpenHoles() || overlap.isOpen() || !isJudged || !mayStandHere) {
             committer.keepOpen();
             return;
         }
         if (catchingUpTo.isPresent()) {
-            lapse().ifPresent(millis -> spoil("the connector lacked settings at %s, so its records may be wrong"
-                    .formatted(Instant.ofEpochMilli(millis))));
+            if (lapse().isPresent()) {
+                throw Halt.stopped("the connector lacked settings at %s, so its records may be wrong; %s"
+                        .formatted(Instant.ofEpochMilli(lapse().orElseThrow()), OriginTable.TAKE_A_SNAPSHOT));
+            }
             newcomers.forEach(OriginTable::requireSnapshot);
             newcomers.clear();
+        }
+        schema.check();
+        if (catchingUpTo.isPresent()) {
             tables.forEach(OriginTable::endCatchingUp);
         }
         tables.forEach(OriginTable::endTransaction);
@@ -501,6 +530,8 @@ final class OriginReader {
         long now = System.currentTimeMillis();
         var last = new HashMap<TopicPartition, Long>(intake.ends());
         last.remove(new TopicPartition(notifications.topic().name(), 0));
+        last.keySet()
+                .removeIf(partition -> partition.topic().equals(schema.topic().name()));
         sink.noteEnd(now, () -> !isCopying() && committer.lag(last) == 0);
         String absent = tables.stream()
                 .map(OriginTable::topic)

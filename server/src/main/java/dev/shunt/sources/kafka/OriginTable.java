@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -30,6 +31,7 @@ final class OriginTable {
     private final Holes holes;
     private final Snapshots snapshots;
     private final SnapshotOverlap overlap;
+    private final BiConsumer<OriginTable, Change> witness;
     private final TableChanges changes;
     /** Those that have been taken, and not yet given to the sink. */
     private final List<Change> staged = new ArrayList<>();
@@ -58,7 +60,9 @@ final class OriginTable {
             boolean isReadAgain,
             Holes holes,
             Snapshots snapshots,
-            SnapshotOverlap overlap) {
+            SnapshotOverlap overlap,
+            BiConsumer<OriginTable, Change> witness) {
+        this.witness = witness;
         this.overlap = overlap;
         this.sink = sink;
         this.target = target;
@@ -164,9 +168,13 @@ final class OriginTable {
         }
     }
 
+    boolean hasSnapshot() {
+        return countedRows().isPresent();
+    }
+
     /** Nothing tells a table that was created after the last complete snapshot from one that it left out. */
     void requireSnapshot() {
-        if (countedRows().isEmpty()) {
+        if (!hasSnapshot()) {
             spoil(("the connector's notifications tell of no complete snapshot of %s, so it may lack the rows from"
                             + " before it was captured")
                     .formatted(topic.name()));
@@ -231,6 +239,7 @@ final class OriginTable {
 
     private void stage(Change change) {
         snapshots.note(change);
+        witness.accept(this, change);
         if (snapshots.isOfLastComplete(change)) {
             snapshotRows++;
         } else if (change.kind() instanceof Change.SnapshotRow && change.sentMillis() < snapshots.sentMillis()) {

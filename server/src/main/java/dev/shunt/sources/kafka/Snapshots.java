@@ -73,6 +73,13 @@ final class Snapshots {
         return complete.filter(span -> span.fromMillis() > millis).isPresent();
     }
 
+    /** Whether another began between the last complete one and a record that was sent then. */
+    boolean hasPartialBefore(long sentMillis) {
+        return complete.flatMap(span -> notifications.firstAfter(span.toMillis()))
+                .filter(report -> report.span().sentMillis() <= sentMillis)
+                .isPresent();
+    }
+
     /** When the last complete one began, or 0. */
     long sentMillis() {
         return complete.map(SnapshotReport.Span::sentMillis).orElse(0L);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What in the server's catalog makes a table's stream complete. The stream says nothing when this changes, so it is
@@ -105,9 +106,15 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
      * the file that has its own number.
      */
     boolean hasSameFilesAs(Reading later, Collection<Long> truncations) {
+        return truncations.containsAll(writersBefore(later));
+    }
+
+    /** The transactions that have truncated a file since, and 0 if one was rewritten. */
+    Set<Long> writersBefore(Reading later) {
         return later.coverage.files.entrySet().stream()
-                .allMatch(file -> file.getValue().equals(files.getOrDefault(file.getKey(), file.getKey()))
-                        || truncations.contains(later.writers.getOrDefault(file.getKey(), 0L)));
+                .filter(file -> !file.getValue().equals(files.getOrDefault(file.getKey(), file.getKey())))
+                .map(file -> later.writers.getOrDefault(file.getKey(), 0L))
+                .collect(Collectors.toSet());
     }
 
     /** False if it is another column of the same name, or if its values are now printed otherwise. */

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
-/** Reads a table's {@link Coverage} from the server's catalog, as one connection sees it. */
+/** Reads a table's {@link Coverage} from the server's catalog, as one connection sees it. {@link HeartbeatQuery} has the same queries. */
 record OriginCatalog(Connection connection, String publication) {
     /** A partition may be published through its ancestors. Schemas can be since PostgreSQL 15. */
     private static final String MEMBERSHIP = """
@@ -22,12 +22,11 @@ record OriginCatalog(Connection connection, String publication) {
             SELECT concat_ws(' ', p.oid, p.xmin,
                 (SELECT string_agg(r.oid::text, ',' ORDER BY r.oid) FROM pg_publication_rel r
                  WHERE prpubid = p.oid AND prrelid IN (TABLE line)), %s),
-                c.oid = to_regclass(?) AND (?::boolean OR NOT %s), concat((%s)),
+                %s AND (?::boolean OR NOT %s), concat((%s)),
                 (SELECT string_agg(DISTINCT attrelid || '/' || a.xmin, ',') FROM line JOIN pg_class l USING (oid)
                  JOIN pg_attribute a ON attrelid = l.oid AND attnum > 0 AND NOT attisdropped
                  WHERE l.oid = c.oid OR l.relkind = 'p'), %s
-            FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p'
-              AND c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))""";
+            FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p' AND %s""";
 
     /** Moving a table to another schema writes its row in pg_depend anew. */
     private static final String SCHEMAS = """
@@ -67,7 +66,7 @@ record OriginCatalog(Connection connection, String publication) {
      * writes the rows of all its live columns anew, whereas one that was created has some from an earlier command of the same
      * transaction. An attempt to change a row, even one that is rolled back, overwrites the number of its command.
      */
-    private static final String WAS_CREATED = """
+    static final String WAS_CREATED = """
             i.xmax = 0 AND EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid AND attnum < 0 AND a.xmin = i.xmin)
             AND EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid AND attnum > 0 AND NOT attisdropped
                 AND a.xmax = 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint)""";
@@ -86,20 +85,20 @@ record OriginCatalog(Connection connection, String publication) {
             AND NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0
                 AND age(a.xmin) BETWEEN 0 AND age(c.xmin))""";
 
-    private static final String PARTITIONS = """
+    static final String PARTITIONS = """
             WITH RECURSIVE tree AS (SELECT ?::oid AS oid, false AS attached, NULL::text AS attachment
                 UNION ALL SELECT inhrelid, attached OR NOT (%s), i.xmin::text
                 FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition)
             SELECT oid, attachment, CASE WHEN relkind = 'r' THEN relfilenode END, CASE WHEN %s THEN c.xmin END,
-                CASE WHEN relkind = 'p' THEN false WHEN relkind <> 'r' OR relpersistence <> 'p' THEN true
-                    WHEN attached AND oid <> ALL (?::oid[]) THEN pg_relation_size(oid) > 0 END
+                CASE WHEN relkind = 'p' THEN NULL WHEN relkind <> 'r' OR relpersistence <> 'p' THEN 'unlogged'
+                    WHEN attached AND oid <> ALL (?::oid[]) THEN CASE WHEN pg_relation_size(oid) > 0 THEN 'filled' END END
             FROM tree JOIN pg_class c USING (oid)""".formatted(WAS_CREATED, WAS_TRUNCATED);
 
     /**
      * Arrays, domains, composites and ranges may all hold an enum. The server's own types have numbers below 16384. Some
      * changes of type keep the file and yet print its values otherwise, but not one between VARCHAR and TEXT.
      */
-    private static final String COLUMNS = """
+    static final String COLUMNS = """
             SELECT attname, attnum,
                 concat_ws(':', nullif(nullif(atttypid, 'text'::regtype), 'varchar'::regtype), CASE WHEN atttypid >= 16384 THEN (
                     WITH RECURSIVE used AS (SELECT a.atttypid AS oid UNION SELECT held FROM used JOIN pg_type t USING (oid),
@@ -115,9 +114,10 @@ record OriginCatalog(Connection connection, String publication) {
     /** {@code name} is the table's in the declaration. Partitions that {@code earlier} lacks are new. */
     Coverage.Reading read(long oid, String name, Coverage earlier) throws SQLException {
         String table = Long.toString(oid);
-        String membership = connection.getMetaData().getDatabaseMajorVersion() >= 15
-                ? MEMBERSHIP.formatted(SCHEMAS, Origin.HAS_HEIRS, KEY, WITHDRAWALS)
-                : MEMBERSHIP.formatted("NULL", Origin.HAS_HEIRS, KEY, "0, NULL, NULL");
+        String membership = membership(
+                connection.getMetaData().getDatabaseMajorVersion() >= 15,
+                "c.oid = to_regclass(?)",
+                "c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))");
         List<String[]> published = Server.query(
                 connection,
                 membership,
@@ -126,26 +126,58 @@ record OriginCatalog(Connection connection, String publication) {
                 Boolean.toString(Origin.isOnly(name)),
                 publication,
                 table);
+        return readingOf(
+                published,
+                Server.query(
+                        connection,
+                        PARTITIONS,
+                        table,
+                        array(earlier.attachments().keySet())),
+                Server.query(connection, COLUMNS, table),
+                published.isEmpty()
+                        ? Optional.empty()
+                        : lastWithdrawn(published.getFirst()[5], published.getFirst()[6], earlier),
+                earlier);
+    }
+
+    /** The last two are conditions on the table {@code c}. */
+    static String membership(boolean hasSchemas, String hasItsName, String isPublished) {
+        return MEMBERSHIP.formatted(
+                hasSchemas ? SCHEMAS : "NULL",
+                hasItsName,
+                Origin.HAS_HEIRS,
+                KEY,
+                hasSchemas ? WITHDRAWALS : "0, NULL, NULL",
+                isPublished);
+    }
+
+    /** From the rows of the three queries. */
+    static Coverage.Reading readingOf(
+            List<String[]> published,
+            List<String[]> partitions,
+            List<String[]> columns,
+            Optional<Long> lastWithdrawn,
+            Coverage earlier) {
         String[] root = published.isEmpty() ? new String[] {"", "f", "", "", "0", null, null} : published.getFirst();
 
         var attachments = new TreeMap<Long, Long>();
         var files = new TreeMap<Long, Long>();
         var writers = new TreeMap<Long, Long>();
         var unsent = new TreeSet<Long>();
-        for (String[] row : Server.query(
-                connection, PARTITIONS, table, array(earlier.attachments().keySet()))) {
+        for (String[] row : partitions) {
             long partition = Long.parseLong(row[0]);
             number(row[1]).ifPresent(transaction -> attachments.put(partition, transaction));
             number(row[2]).ifPresent(file -> files.put(partition, file));
             number(row[3]).ifPresent(transaction -> writers.put(partition, transaction));
-            if ("t".equals(row[4])) {
+            if ("unlogged".equals(row[4])
+                    || ("filled".equals(row[4]) && !earlier.attachments().containsKey(partition))) {
                 unsent.add(partition);
             }
         }
 
         var numbers = new TreeMap<String, Integer>();
         var types = new TreeMap<String, String>();
-        for (String[] column : Server.query(connection, COLUMNS, table)) {
+        for (String[] column : columns) {
             numbers.put(column[0], Integer.parseInt(column[1]));
             if (!column[2].isEmpty()) {
                 types.put(
@@ -154,12 +186,7 @@ record OriginCatalog(Connection connection, String publication) {
             }
         }
         var structure = new Coverage.Structure(
-                root[2],
-                attachments,
-                types,
-                Optional.of(lineage(root[3])),
-                number(root[4]),
-                lastWithdrawn(root[5], root[6], earlier));
+                root[2], attachments, types, Optional.of(lineage(root[3])), number(root[4]), lastWithdrawn);
         return new Coverage.Reading(
                 new Coverage(root[0], files, numbers, Optional.of(structure)), "t".equals(root[1]), unsent, writers);
     }

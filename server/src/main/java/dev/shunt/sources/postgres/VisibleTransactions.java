@@ -12,10 +12,13 @@ import java.util.stream.Collectors;
  * @param next neither this nor any after it had ended
  * @param running those before it that had not
  */
-record VisibleTransactions(int next, Set<Integer> running) {
+public record VisibleTransactions(int next, Set<Integer> running) {
     static VisibleTransactions now(Server server) throws SQLException {
-        String[] parts =
-                server.query("SELECT txid_current_snapshot()").getFirst()[0].split(":", -1);
+        return of(server.query("SELECT txid_current_snapshot()").getFirst()[0]);
+    }
+
+    public static VisibleTransactions of(String snapshot) {
+        String[] parts = snapshot.split(":", -1);
         return new VisibleTransactions(
                 (int) Long.parseLong(parts[1]),
                 Arrays.stream(parts[2].split(",", -1))
@@ -24,7 +27,7 @@ record VisibleTransactions(int next, Set<Integer> running) {
                         .collect(Collectors.toSet()));
     }
 
-    boolean contains(long transaction) {
+    public boolean contains(long transaction) {
         return (int) transaction - next < 0 && !running.contains((int) transaction);
     }
 }

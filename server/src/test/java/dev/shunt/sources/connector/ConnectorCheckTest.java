@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,12 +29,13 @@ class ConnectorCheckTest {
             notification.enabled.channels=log, sink
             notification.sink.topic.name=notes
             heartbeat.interval.ms=5000
-            heartbeat.action.query=TRUNCATE heartbeats
+            heartbeat.action.query=%s;
+            snapshot.locking.mode=shared
             interval.handling.mode=string
             publish.via.partition.root=true
             value.converter=org.apache.kafka.connect.json.JsonConverter
             value.converter.replace.null.with.default=false
-            """;
+            """.formatted(HeartbeatQuery.of("dbz_publication"));
 
     @TempDir
     private Path folder;
@@ -52,7 +54,11 @@ class ConnectorCheckTest {
             snapshot.max.threads=4                            | set snapshot.max.threads=1.
             notification.enabled.channels=log                 | set notification.enabled.channels=sink.
             heartbeat.interval.ms=0                           | set heartbeat.interval.ms=1000.
-            heartbeat.action.query=                           | set heartbeat.action.query=SELECT
+            heartbeat.action.query=SELECT 'sesame'            | set heartbeat.action.query to "SELECT
+            publication.name=other                            | SELECT 'other'::text AS publication
+            snapshot.locking.mode=none                        | set snapshot.locking.mode=shared.
+            offset.mismatch.strategy=trust_slot               | set offset.mismatch.strategy=no_validation.
+            message.prefix.exclude.list=.*                    | remove message.prefix.exclude.list.
             snapshot.include.collection.list=public.other     | let public.orders through snapshot.include.collection.list
             snapshot.select.statement.overrides=public.orders | take public.orders out of snapshot.select.statement.overrides
             errors.tolerance=sesame                           | set errors.tolerance=none.
@@ -63,7 +69,7 @@ class ConnectorCheckTest {
             table.include.list=public.order,public.orders_old | let public.orders through table.include.list
             table.exclude.list=a.b, public.ORD.*              | let public.orders through table.exclude.list
             schema.include.list=sales                         | let public.orders through schema.include.list
-            connector.class=MySqlConnector                    | set bigint.unsigned.handling.mode=precise.
+            connector.class=MySqlConnector                    | set bigint.unsigned.handling.mode=precise, snapshot.locking.mode=minimal.
             connector.class=SqlServerConnector                | no other can be checked
             """)
     void aSettingThatLosesInformationIsNamedAndNoValueIsRepeated(String setting, String advice) throws IOException {
@@ -71,6 +77,16 @@ class ConnectorCheckTest {
                 .isInstanceOfSatisfying(
                         ConnectorCheck.Failed.class,
                         failed -> assertThat(failed.why()).contains(advice).doesNotContain("sesame"));
+    }
+
+    /** Users' connectors have this text. If it must change, the changelog needs an upgrade step. */
+    @Test
+    void theHeartbeatsQueryIsThatOfTheManualAndNeedsNoEscaping() throws IOException {
+        assertThat(HeartbeatQuery.of("dbz_publication"))
+                .isEqualTo(
+                        Files.readString(Path.of("docs/debezium-heartbeat.sql")).strip())
+                .containsOnlyOnce("dbz_publication")
+                .doesNotContain("\"", "\\", "$");
     }
 
     @Test

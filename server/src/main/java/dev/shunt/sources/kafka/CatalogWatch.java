@@ -1,0 +1,252 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.sources.postgres.HeartbeatQuery;
+import dev.shunt.sources.postgres.LoggedTable;
+import dev.shunt.sources.postgres.VisibleTransactions;
+import dev.shunt.sources.sink.Unreadable;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Follows the readings of PostgreSQL's catalog that {@link HeartbeatQuery} logs. A transaction is admitted once a reading that could
+ * see it has shown no gap.
+ */
+final class CatalogWatch extends SchemaWatch {
+    /**
+     * The last reading that was taken.
+     *
+     * @param rank how many transactions had ended, which orders the readings of all sessions
+     * @param detached the server's count of partitions that were ever detached or dropped, which lags
+     * @param explained the same, counting since the first reading only those that a reading had shown
+     */
+    record Look(long rank, long lsn, VisibleTransactions visible, long detached, long explained) {}
+
+    private record Truncation(OriginTable table, String transaction) {}
+
+    /** It is null unless a snapshot holds the table. */
+    private static final String NEWER = "newerThanSnapshot";
+
+    private final String publication;
+    private final Documents contents = new Documents();
+    /** Those that the catalog has shown and the stream has yet to bring, each with the place by which it must. */
+    private final Map<Truncation, LogPoint> owed = new HashMap<>();
+    /** By table, the schema of the last row whose order of fields was checked. */
+    private final Map<OriginTable, JsonNode> checkedSchemas = new HashMap<>();
+    /** By name, the facts so far of the reading of {@link #openRank}. */
+    private final Map<String, JsonNode> open = new HashMap<>();
+
+    private long openRank;
+    private Optional<Look> look;
+    /** Whether readings have been lost, so that only a session's first can be taken. */
+    private boolean hasLostTrack;
+    /** Whether changes have been taken that no reading has seen. */
+    private boolean isOverdrawn;
+
+    /** Whether the reading that belongs to the last complete snapshot has been passed, or may be lost. */
+    private boolean isPastSnapshot;
+
+    CatalogWatch(
+            String prefix, String publication, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start) {
+        super(prefix, prefix + ".message", tables, snapshots, start);
+        this.publication = publication;
+        look = resumed(start, tables).flatMap(Watched::look);
+    }
+
+    @Override
+    void readFor(Optional<Ends.End> end) {
+        if (end.isPresent() && !hasSeen(end.get())) {
+            readWhile(() -> !hasSeen(end.get()), Long.MAX_VALUE);
+        }
+    }
+
+    /** One that changes none of the tables, such as the last heartbeat's own, need not wait. */
+    @Override
+    boolean admits(Ends.End end) {
+        return hasSeen(end)
+                || (areAllDescribed()
+                        && !hasLostTrack
+                        && !isOverdrawn
+                        && tables.stream()
+                                .map(OriginTable::changes)
+                                .allMatch(changes -> changes.lacking(end) == 0
+                                        && changes.firstTaken().isEmpty()));
+    }
+
+    @Override
+    void note(OriginTable table, Change change) {
+        if (!(change.kind() instanceof Change.Logged logged)) {
+            return;
+        }
+        JsonNode schema = change.value().schema();
+        JsonNode row = change.value().payload().path("after");
+        if (change.operation().equals("t")) {
+            owed.remove(new Truncation(table, logged.transaction()));
+        } else if (row.isObject() && describedAs(table).isPresent()) {
+            Described known = describedAs(table).orElseThrow();
+            LoggedTable catalog = known.catalog().orElseThrow();
+            boolean isChecked = schema.isObject() && schema.equals(checkedSchemas.put(table, schema));
+            if (!isChecked && !catalog.hasInOrder(AbsentFields.fieldsOf(row), known.altered())) {
+                spoil(table, "rows were written while columns had other names");
+            }
+            catalog.mislabelled(row, known.altered())
+                    .ifPresent(column -> spoil(table, "a label of column %s was renamed".formatted(column)));
+        }
+    }
+
+    @Override
+    void pass(Ends.End end) {
+        isOverdrawn = !admits(end);
+        owed.forEach((truncation, due) -> {
+            if (end.commit().isAfter(due)) {
+                spoil(truncation.table, "it or a partition was truncated, and that was not sent");
+            }
+        });
+        owed.values().removeIf(end.commit()::isAfter);
+    }
+
+    @Override
+    boolean isSettled() {
+        return owed.isEmpty() && !isOverdrawn;
+    }
+
+    @Override
+    String awaited() {
+        return hasLostTrack
+                ? "topic %s lacks some of the heartbeat's readings of the catalog; restart the connector"
+                        .formatted(topic().name())
+                : "it waits for the heartbeat's next reading of the catalog, in " + topic().name();
+    }
+
+    @Override
+    String whyUndescribed(OriginTable table) {
+        return super.whyUndescribed(table)
+                + (", and see that no row security applies to the connector, and that publication %s has the table,"
+                                + " with all operations, no row filter and publish_via_partition_root")
+                        .formatted(publication);
+    }
+
+    @Override
+    Optional<Look> look() {
+        return look;
+    }
+
+    @Override
+    void startOver() {
+        super.startOver();
+        owed.clear();
+        look = Optional.empty();
+        hasLostTrack = false;
+        isOverdrawn = false;
+        isPastSnapshot = false;
+    }
+
+    @Override
+    void read(ConsumerRecord<byte[], byte[]> record) {
+        JsonNode payload;
+        JsonNode message;
+        try {
+            payload = documents.parse(record.value()).payload();
+            if (!payload.at("/message/prefix").asText().equals(HeartbeatQuery.prefixOf(publication))) {
+                return;
+            }
+            message = contents.parse(Base64.getDecoder()
+                            .decode(payload.at("/message/content").asText()))
+                    .payload();
+        } catch (Unreadable | IllegalArgumentException _) {
+            // If it was of a reading, that one is found to be lost.
+            return;
+        }
+        if (message.path("rank").asLong() != openRank) {
+            openRank = message.path("rank").asLong();
+            open.clear();
+        }
+        // A lower rank is a repeat's, or that of another connector's reading which was overtaken.
+        long rank = look.map(Look::rank).orElse(0L);
+        if (message.has("facts")) {
+            message.path("facts").forEachEntry(open::put);
+        } else if (openRank > rank) {
+            hasLostTrack = message.path("previous").asLong() > rank
+                    || message.path("tables").asInt() != open.size();
+            if (!hasLostTrack) {
+                isPastSnapshot |= mayLackSnapshot() || snapshots.hasPartialBefore(record.timestamp());
+                take(message, payload.at("/source/lsn").asLong());
+                isPastSnapshot |= open.values().stream().anyMatch(facts -> facts.hasNonNull(NEWER));
+            }
+            open.clear();
+        }
+    }
+
+    private boolean hasSeen(Ends.End end) {
+        return look.isPresent()
+                && end.commit().number() <= look.get().lsn
+                && look.get().visible.contains(Long.parseLong(end.transaction()));
+    }
+
+    private void take(JsonNode reading, long lsn) {
+        var unnamed = new HashSet<>(tables);
+        open.forEach((name, facts) -> tableNamed(name).ifPresent(table -> {
+            unnamed.remove(table);
+            compare(table, facts, lsn);
+        }));
+        if (!reading.hasNonNull("previous")) {
+            unnamed.forEach(table -> compare(table, MissingNode.getInstance(), lsn));
+        }
+        long detached = reading.path("detached").asLong();
+        long explained = reading.path("seenDetached").asLong()
+                + look.filter(last -> last.detached <= detached)
+                        .map(Look::explained)
+                        .orElse(detached);
+        if (detached > explained) {
+            // Its rows were sent as its table's, and nothing tells which table that was.
+            tables.stream()
+                    .filter(table -> describedAs(table)
+                            .flatMap(Described::catalog)
+                            .filter(LoggedTable::hasPartitions)
+                            .isPresent())
+                    .forEach(table -> spoil(
+                            table,
+                            "a partition that may have been its own was detached or dropped between two heartbeats"));
+        }
+        look = Optional.of(new Look(
+                openRank,
+                lsn,
+                VisibleTransactions.of(reading.path("visible").asText()),
+                detached,
+                Math.max(detached, explained)));
+    }
+
+    private void compare(OriginTable table, JsonNode facts, long lsn) {
+        Optional<Described> earlier = describedAs(table).or(() -> atSnapshot(table, facts));
+        if (earlier.isEmpty() || earlier.get().rank() >= openRank) {
+            return;
+        }
+        LoggedTable catalog = earlier.get().catalog().orElseThrow();
+        catalog.gapBefore(facts).ifPresent(gap -> spoil(table, gap));
+        for (long transaction : catalog.truncationsBefore(facts)) {
+            owed.put(new Truncation(table, Long.toString(transaction)), new LogPoint("", lsn));
+        }
+        LoggedTable later = catalog.after(facts);
+        var altered = new TreeSet<>(earlier.get().altered());
+        altered.addAll(catalog.columnsAlteredBefore(facts));
+        describe(table, new Described(later.allNamesOf(altered), Set.of(), Optional.of(later), openRank));
+    }
+
+    /** Only a reading from while the snapshot held the table tells what its rows are of. */
+    private Optional<Described> atSnapshot(OriginTable table, JsonNode facts) {
+        if (isPastSnapshot || !facts.hasNonNull(NEWER)) {
+            return Optional.empty();
+        } else if (facts.path(NEWER).asBoolean()) {
+            spoil(table, "it or its publication was altered during the connector's snapshot");
+        }
+        return Optional.of(new Described(Set.of(), Set.of(), Optional.of(LoggedTable.of(facts)), 0));
+    }
+}

@@ -1,0 +1,149 @@
+package dev.shunt.sources.kafka;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One of MySQL's statements of DDL. It knows the forms that change no rows, and takes every other for one that does. */
+final class MySqlDdl {
+    /** The server runs what is in a comment that begins with an exclamation mark. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?<skipped>/\\*M?!\\d*|\\*/|/\\*.*?\\*/|(?:#|--\\s)[^\\n]*)|(?<text>'(?:[^'\\\\]++|\\\\.|'')*+')"
+                    + "|(?<quoted>`(?:[^`]++|``)*+`|\"(?:[^\"\\\\]++|\\\\.|\"\")*+\")|[\\w$\\x{80}-\\x{FFFF}]+|\\S",
+            Pattern.DOTALL);
+
+    private static final String TABLE = "\\S+(?: \\. \\S+)?";
+    private static final String COLUMN =
+            "(?: COLUMN)?+(?: IF(?: NOT)? EXISTS)?+ (?!(?:PARTITION|PRIMARY|SYSTEM|PERIOD) )([^ (]+)";
+
+    private static final Pattern CASCADE = Pattern.compile("\\bON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)\\b");
+    private static final Pattern DROPS_DATABASE = Pattern.compile("(DROP|CREATE OR REPLACE) (DATABASE|SCHEMA) .*");
+    private static final Pattern MOVES_TABLES = Pattern.compile(
+            "(RENAME|DROP) TABLES? .*|ALTER .* (RENAME (?!(COLUMN|INDEX|KEY) )|(WITH|CONVERT) TABLE ).*");
+    private static final Pattern MOVED_TABLE =
+            Pattern.compile(" (?:TABLES?(?: IF EXISTS)?|TO|,) (?:(\\S+) \\. )?(\\S+)");
+    private static final Pattern HARMLESS = Pattern.compile(
+            "(CREATE( UNIQUE| FULLTEXT| SPATIAL)? INDEX|DROP INDEX(?! `PRIMARY )|CREATE TABLE IF NOT EXISTS) .*");
+    private static final Pattern ALTER = Pattern.compile("ALTER(?: ONLINE)? TABLE " + TABLE + " (.*)");
+
+    private static final Pattern HARMLESS_CLAUSE = Pattern.compile(
+            "((ADD|DROP|ALTER|RENAME) (INDEX|KEY|UNIQUE|FULLTEXT|SPATIAL|FOREIGN|CONSTRAINT|CHECK)(?!.*PRIMARY\\b) .*"
+                    + "|ALTER( COLUMN)? \\S+ (SET|DROP) DEFAULT\\b.*|(ALGORITHM|LOCK|COMMENT|AUTO_INCREMENT|ROW_FORMAT)( =)? \\S+"
+                    + "|ENGINE( =)? INNODB|FORCE|(EN|DIS)ABLE KEYS)");
+    private static final Pattern ADD = Pattern.compile("ADD" + COLUMN + " (.*)");
+    private static final Pattern GIVES_VALUES = Pattern.compile(
+            "(?<!`)\\b(DEFAULT(?! NULL)|NOT NULL|AS|AUTO_INCREMENT|SERIAL|KEY|TIMESTAMP(?!.* NULL))\\b");
+    private static final Pattern DROP_OR_MODIFY = Pattern.compile("(?:DROP|MODIFY)" + COLUMN + ".*");
+    private static final Pattern CHANGE = Pattern.compile("CHANGE" + COLUMN + " (\\S+) .*");
+    private static final Pattern RENAME = Pattern.compile("RENAME COLUMN (\\S+) TO (\\S+)");
+
+    /** In capitals, with a space between tokens. A quoted name has a backtick before it, and NUL for each space. */
+    private final String text;
+
+    MySqlDdl(String statement) {
+        var tokens = new ArrayList<String>();
+        for (Matcher token = TOKEN.matcher(statement); token.find(); ) {
+            String word = token.group();
+            if (token.group("quoted") != null) {
+                tokens.add("`"
+                        + word.substring(1, word.length() - 1)
+                                .replace("``", "`")
+                                .replaceAll("\\s", "\0"));
+            } else if (token.group("skipped") == null) {
+                tokens.add(token.group("text") == null ? word : "''");
+            }
+        }
+        text = String.join(" ", tokens).toUpperCase(Locale.ROOT);
+    }
+
+    /** Whether it declares a foreign key that writes to its table. */
+    boolean cascades() {
+        return CASCADE.matcher(text).find();
+    }
+
+    boolean dropsDatabase() {
+        return DROPS_DATABASE.matcher(text).matches();
+    }
+
+    /**
+     * Whether it may drop, rename or exchange this table.
+     *
+     * @param affected the database of one of its tables, which is that of all unless it names some
+     */
+    boolean moves(String database, String table, String affected) {
+        String implied = text.contains(" . ") ? database : affected;
+        return MOVES_TABLES.matcher(text).matches()
+                && MOVED_TABLE
+                        .matcher(text)
+                        .results()
+                        .anyMatch(moved -> isSame(table, nameIn(moved, 2))
+                                && isSame(database, moved.group(1) == null ? implied : nameIn(moved, 1)));
+    }
+
+    /**
+     * Whether its table has the same rows afterwards, but for the columns that this adds to {@code altered}.
+     *
+     * @param renamed the names that columns have given up. It adds to those too
+     */
+    boolean keepsRows(Set<String> altered, Set<String> renamed) {
+        // The clauses take effect together.
+        RENAME.matcher(text).results().forEach(rename -> renamed.add(nameIn(rename, 1)));
+        Matcher alter = ALTER.matcher(text);
+        return alter.matches()
+                ? clausesOf(alter.group(1)).stream().allMatch(clause -> follow(clause, altered, renamed))
+                : HARMLESS.matcher(text).matches();
+    }
+
+    private static boolean follow(String clause, Set<String> altered, Set<String> renamed) {
+        if (HARMLESS_CLAUSE.matcher(clause).matches()) {
+            return true;
+        } else if (clause.matches(".*\\bPRIMARY\\b.*")) {
+            return false;
+        } else if (ADD.matcher(clause) instanceof Matcher add && add.matches()) {
+            if (GIVES_VALUES.matcher(add.group(2)).find() || renamed.contains(nameIn(add, 1))) {
+                altered.add(nameIn(add, 1));
+            }
+        } else if (DROP_OR_MODIFY.matcher(clause) instanceof Matcher column && column.matches()) {
+            altered.add(nameIn(column, 1));
+        } else if (CHANGE.matcher(clause) instanceof Matcher change && change.matches()) {
+            altered.addAll(List.of(nameIn(change, 1), nameIn(change, 2)));
+        } else if (RENAME.matcher(clause) instanceof Matcher rename && rename.matches()) {
+            if (altered.contains(nameIn(rename, 1)) || renamed.contains(nameIn(rename, 2))) {
+                altered.add(nameIn(rename, 2));
+            }
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private static List<String> clausesOf(String list) {
+        var clauses = new ArrayList<String>();
+        var clause = new ArrayList<String>();
+        int depth = 0;
+        for (String token : list.split(" ", -1)) {
+            depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
+            if (depth == 0 && token.equals(",")) {
+                clauses.add(String.join(" ", clause));
+                clause.clear();
+            } else {
+                clause.add(token);
+            }
+        }
+        clauses.add(String.join(" ", clause));
+        return clauses;
+    }
+
+    /** As far as the names of topics tell. */
+    private static boolean isSame(String name, String other) {
+        return Ends.topicOf("", name).equalsIgnoreCase(Ends.topicOf("", other));
+    }
+
+    private static String nameIn(MatchResult match, int group) {
+        return match.group(group).replaceFirst("^`", "").replace('\0', ' ').toLowerCase(Locale.ROOT);
+    }
+}
