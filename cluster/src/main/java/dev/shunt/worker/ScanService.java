@@ -131,6 +131,7 @@ final class ScanService {
         // The outer cursor has the query compiled under the scan's supervisor.
         return new ShardScan(
                 request.ticket(),
+                read.flow().source().stores().count(),
                 scanned -> new ChainedCursor<>(List.of(read.flow()), flow -> {
                     var query = new ShardQuery(
                             read.compiled(),
@@ -155,6 +156,7 @@ final class ScanService {
         EpochState state = epochs.get(request.epoch());
         return new ShardScan(
                 request.ticket(),
+                1,
                 _ -> new MergedChanges(request.shards().stream()
                         .map(shard -> new ChangelogScan(
                                 new ShardChangelog(state.of(shard), request.output()),

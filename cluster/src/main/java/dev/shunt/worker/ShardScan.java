@@ -14,6 +14,9 @@ import java.util.function.Function;
 final class ShardScan implements AutoCloseable {
     private static final int PAGE_BYTES = 128 << 10;
 
+    /** Some milliseconds. A full page of a wide join's narrow rows takes hundreds, and its reader may want only a few. Later pages double. */
+    private static final int PROBES_OF_A_FIRST_PAGE = 8 << 10;
+
     /** A page that is being written, and the blocks that the scan has open. */
     private static final int SCAN_BYTES = 3 * PAGE_BYTES;
 
@@ -29,11 +32,16 @@ final class ShardScan implements AutoCloseable {
     private final ScannedRows scanned = new ScannedRows(this::awaitTurn);
     private final RowCursor rows;
     private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn);
+    private long pageRows;
     private boolean hasTurn;
     private boolean counted;
 
-    /** {@code opener} must read no row yet. */
-    ShardScan(long ticket, Function<ScannedRows, RowCursor> opener) {
+    /**
+     * @param stores how many each row is made from
+     * @param opener must read no row yet
+     */
+    ShardScan(long ticket, long stores, Function<ScannedRows, RowCursor> opener) {
+        pageRows = stores > 1 ? Math.ceilDiv(PROBES_OF_A_FIRST_PAGE, stores) : PAGE_BYTES;
         this.ticket = ticket;
         this.rows = opener.apply(scanned);
     }
@@ -70,7 +78,8 @@ final class ShardScan implements AutoCloseable {
             MemoryAllowance.reserveToSend(row);
             RowCodec.writeRow(page, row);
             count++;
-            if (page.size() >= PAGE_BYTES) {
+            if (page.size() >= PAGE_BYTES || count == pageRows) {
+                pageRows = Math.min(PAGE_BYTES, 2 * pageRows);
                 return new Rows(page.toByteArray(), count, false);
             }
         }

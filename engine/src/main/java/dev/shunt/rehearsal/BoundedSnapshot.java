@@ -30,13 +30,18 @@ import java.util.Set;
  *
  * @param complete the stores that have all their rows at the snapshot's point. Reading another throws
  * @param order if present, it shuffles the rows of each scan
+ * @param wantsAllRows whether its queries are read to their end
  */
-record BoundedSnapshot(Snapshot snapshot, Set<StoreId> complete, ScanAllowance allowance, Optional<Random> order)
+record BoundedSnapshot(
+        Snapshot snapshot, Set<StoreId> complete, ScanAllowance allowance, Optional<Random> order, boolean wantsAllRows)
         implements Snapshot {
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         if (!flow.source().stores().allMatch(complete::contains)) {
             throw new SqlException(SqlState.NOT_IN_PREREQUISITE_STATE, "it reads a store that is not there yet");
+        }
+        if (wantsAllRows && keyPrefix.isEmpty()) {
+            allowance.checkWhole(flow.source());
         }
         RowCursor rows = counted(flow, keyPrefix);
         return order.map(random -> shuffled(rows, random)).orElse(rows);

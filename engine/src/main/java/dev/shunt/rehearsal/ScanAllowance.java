@@ -57,6 +57,13 @@ final class ScanAllowance {
         };
     }
 
+    /** For a reader that needs all of a source's rows. It throws if an earlier scan has found those too many. */
+    void checkWhole(Source source) {
+        if (large.contains(source.stores().toList())) {
+            throw exceeded();
+        }
+    }
+
     private void take(int rows) {
         if (left.addAndGet(-rows) < 0) {
             throw exceeded();

@@ -56,6 +56,7 @@ public final class SpotCheck {
     private final Set<StoreId> complete;
     private final long mostRows;
     private final Snapshot bounded;
+    private final Snapshot forFirstRows;
 
     /**
      * @param snapshot has the new version's catalog
@@ -66,7 +67,9 @@ public final class SpotCheck {
         this.snapshot = snapshot;
         this.complete = complete;
         this.mostRows = mostRows;
-        bounded = bounded(Optional.empty());
+        var allowance = new ScanAllowance(mostRows);
+        bounded = new BoundedSnapshot(snapshot, complete, allowance, Optional.empty(), true);
+        forFirstRows = new BoundedSnapshot(snapshot, complete, allowance, Optional.empty(), false);
     }
 
     /** @throws SqlException if the snapshot has lost its point */
@@ -128,7 +131,7 @@ public final class SpotCheck {
     /** As many as come within the allowance. */
     private List<Object[]> firstRows(Relation query) {
         var first = new ArrayList<Object[]>();
-        try (RowCursor rows = run(query, bounded)) {
+        try (RowCursor rows = run(query, forFirstRows)) {
             for (Object[] row = rows.next();
                     row != null;
                     row = first.size() < KEYS_FROM_EACH_SIDE ? rows.next() : null) {
@@ -169,7 +172,7 @@ public final class SpotCheck {
     }
 
     private Snapshot bounded(Optional<Random> order) {
-        return new BoundedSnapshot(snapshot, complete, new ScanAllowance(mostRows), order);
+        return new BoundedSnapshot(snapshot, complete, new ScanAllowance(mostRows), order, true);
     }
 
     private static List<Object[]> rowsOf(Relation query, Snapshot rows) {

@@ -119,6 +119,9 @@ class SpotCheckTest {
 
         assertThatThrownBy(() -> IntStream.range(0, 1_000).forEach(_ -> pay.run()))
                 .hasMessageContaining("too many rows");
+        assertThatThrownBy(() -> allowance.checkWhole(new Source.Unit()))
+                .as("a second scan for all rows is not begun")
+                .hasMessageContaining("too many rows");
     }
 
     private void start(String view) {
