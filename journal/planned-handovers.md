@@ -56,3 +56,21 @@ There the warm-up got a sixth of a core, and was cut short every time. In the fi
 Running on the replica's own files would also warm the code that reads them, but needs a writable fork of a follower's state. That was not built.
 
 In the whole run the worst lag was 6.0 s, and no statement on another node failed. A restart of all six nodes still took 33 s, of which the first epoch was 9.
+
+## On fifteen and forty machines
+**A busy disk.** In two builds with no fault, one node's flush took 206 ms and 500 ms, against 8 and 4, and all shards went back to a checkpoint. The second cost 21 s, as two saves had waited 10 s each.
+Both disks were well within two seconds of losing their work. A slow node is sent no replicas' files, which is two thirds of what it writes, and no epoch waits for its flush.
+So within twice the mark a disk now has 5 s to recover, and within five times it has 10 s to hand over. A disk that hangs passes both marks within a second.
+A disk that stays between them, and needs over 3 s for a save, now costs up to 10 s more than before. None of this has run on real machines; `SlowNodesTest` has the two figures.
+Counting a checkpoint without its leader's flush would end the wait for the save too. It was not built, as a leader must hold the parent of its next checkpoint.
+
+**An empty page cache.** A node took its shards back after a power cut, and the coordinator was frozen 5 s later. A write took 9.2 s to show:
+
+| | Seconds |
+|---|--:|
+| Waiting for an epoch on the cold node | 2.1 |
+| Its own epoch, until the freeze; and the election | 2.7 |
+| Starting the generation | 0.5 |
+| The replay, in which that node read 1.5 GB | 3.3 |
+
+Epochs had taken 0.85 s before that node led. So the warm-up now also reads the replicas' files, smallest first, as far as memory is free and for at most 9 s. What that gains has not been measured.

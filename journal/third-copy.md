@@ -22,3 +22,10 @@ When no node holds a shard, the coordinator names those that have parts, and `Sa
 **Tests.** `ThirdCopyTest` has real files, and `TwoLostDisksTest` the whole cluster, in simulation.
 
 **What is left.** If the spare fails too, the checkpoint counts with two copies, and nobody sends those files later.
+
+## On forty machines
+About 1,100 transfers to spares failed in one load and build, in two ways.
+
+- In 386 the spare's folder had been closed. Files of backfills and merges go ahead of their checkpoint, with no manifest, and only a manifest kept a spare from being discarded.
+  A spare now also stays while such files come, and for 10 s after. What arrives during a discard waits for a new folder.
+- The others that we looked at could not read from the leader. By the code, the late follower had finished first, and the leader had withdrawn its offer. Nothing is missing then, and it is no longer logged.

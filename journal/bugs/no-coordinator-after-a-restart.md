@@ -63,3 +63,10 @@ publication of the new generation for service. In `mixture` all reads ended toge
 
 No step failed or was tried again, and the only pause is the half second of `SetAsideRebuilds`. The rebuild must wait for the heavy write, which would otherwise overwhelm its new stores too,
 and it needs the estimate to know that it fits the disk. The status named the views as set aside throughout, whenever there was a coordinator to ask.
+
+**Profiled on the new engine,** after (bu) and (bv) of the promise check, which waited 36 and 42 s. With four cores to itself, `heavy` waited 17 s after its kill of all: 11 until a node coordinated, and 6 for the replay, the plan and the estimate.
+In their first 14 s the three nodes spent 38% of their processor time compiling, 14% loading classes and linking lambdas, and 6% applying the log. There is no hot spot.
+Beside a build on those cores the wait was 30 s, of which the plan took 3.1 and the estimate 1.6. A close look at the samples added 2.5 s in another case. Leaving that out would have brought neither (bu) nor (bv) under 30 s,
+and it is what keeps such a rebuild from filling the disks, so it stays.
+
+That loaded run broke P3 in another place. A person's edit of the view began 7 s after the view was set aside, and took 39 s to build it. The judge counts only the cluster's own migrations as a rebuild, and has not been changed.
