@@ -22,6 +22,9 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
     /** Another program takes all that a node leaves, but would have to share a core that both wanted. */
     private static final double FAIR_SHARE = 0.5;
 
+    /** Neighbours that take a core's time also take its caches, which the sum does not need. */
+    private static final double CROWDING = 1.5;
+
     /** The share of its time in which the node's part of the machine is running it, or waiting to. */
     public double utilization() {
         return own * cores.count() / cores.quota() / (1 - stolen);
@@ -39,7 +42,7 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
         double otherPrograms = mean(sharers, Capacity::busy) - sharers.size() * mean(sharers, Capacity::own);
         double freeCores = cores.count() * Math.clamp(1 - otherPrograms, FAIR_SHARE, 1);
         return Math.min(cores.quota(), freeCores / sharers.size())
-                * mean(sharers, node -> node.sumsPerSecond * (1 - node.stolen));
+                * mean(sharers, node -> node.sumsPerSecond * Math.pow(1 - node.stolen, CROWDING));
     }
 
     @Override

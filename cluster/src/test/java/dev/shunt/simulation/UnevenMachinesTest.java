@@ -24,7 +24,7 @@ class UnevenMachinesTest {
         rehearsal.world.runFor(ofSeconds(5));
         Generation even = cluster.state().generation();
 
-        cluster.nodes().forEach(node -> steal(cluster, node, node.equals(victim) ? 0.5 : 0));
+        cluster.nodes().forEach(node -> steal(cluster, node, node.equals(victim) ? 0.4 : 0));
         rehearsal.world.runFor(ofSeconds(seconds));
         MigrationReport report = rehearsal.migrate(Change.GREEN.target());
         rehearsal.world.runFor(ofSeconds(20));
@@ -35,7 +35,7 @@ class UnevenMachinesTest {
         assertThat(rehearsal.await(cluster.operator.status()).healthy()).isTrue();
 
         steal(cluster, victim, 0);
-        rehearsal.world.runFor(ofSeconds(60));
+        rehearsal.world.runFor(ofSeconds(70));
 
         assertThat(cluster.state().generation()).isEqualTo(new Generation(even.number() + 2, even.leaders()));
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);

@@ -5,7 +5,6 @@ import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,14 +32,19 @@ public final class LeaderBalancer {
     private static final Duration CONFIRMATION = Duration.ofSeconds(5);
     private static final Duration LEAST_STAY = Duration.ofSeconds(30);
 
+    /** Going back to even shares gains little, and a neighbour that has paused often returns. */
+    private static final Duration PROBATION = Duration.ofSeconds(60);
+
     private final NodeId coordinator;
     private NodeSpeeds adopted = NodeSpeeds.ALIKE;
     private Duration contentAt;
+    private Duration justifiedAt;
     private Duration keptUntil;
 
     public LeaderBalancer(NodeId coordinator, Duration now) {
         this.coordinator = coordinator;
         contentAt = now;
+        justifiedAt = now;
         keptUntil = now;
     }
 
@@ -58,18 +62,23 @@ public final class LeaderBalancer {
     /** @param candidates for each shard, at least one node that could lead it once its replica is current */
     public void review(Map<NodeId, Capacity> capacities, List<List<NodeId>> candidates, Duration now) {
         if (capacities.values().stream().allMatch(node -> node.utilization() < LEAST_UTILIZATION)) {
-            contentAt = now;
+            restartClocks(now);
             return;
         }
         NodeSpeeds measured = NodeSpeeds.of(Capacity.speeds(capacities));
-        LOG.atDebug().log(() ->
-                "the nodes' speeds and shards: " + measured.describe(leaders(candidates)) + ", from " + capacities);
-        Optional<NodeSpeeds> better = betterThanAdopted(measured, candidates);
-        if (better.isEmpty()) {
+        NodeSpeeds available = measured.scaling(coordinator, 1 / (1 + COORDINATION * capacities.size()));
+        List<NodeId> present = leaders(candidates);
+        LOG.atDebug().log(() -> "the nodes' speeds and shards: " + measured.describe(present) + ", from " + capacities);
+        if (!gainsClearly(measured, present, candidates) || !gainsClearly(available, present, candidates)) {
             contentAt = now;
-        } else if (now.minus(contentAt).compareTo(CONFIRMATION) >= 0 && now.compareTo(keptUntil) >= 0) {
-            adopted = better.get();
-            contentAt = now;
+        }
+        if (adopted.equals(NodeSpeeds.ALIKE) || !evenSharesWouldDo(measured, present, candidates)) {
+            justifiedAt = now;
+        }
+        boolean mayGain = now.minus(contentAt).compareTo(CONFIRMATION) >= 0 && now.compareTo(keptUntil) >= 0;
+        if (mayGain || now.minus(justifiedAt).compareTo(PROBATION) >= 0) {
+            adopted = mayGain ? available : NodeSpeeds.ALIKE;
+            restartClocks(now);
             keptUntil = now.plus(LEAST_STAY);
             LOG.info(
                     "the nodes' speeds, and the shards that each will lead: {}",
@@ -77,19 +86,14 @@ public final class LeaderBalancer {
         }
     }
 
-    private Optional<NodeSpeeds> betterThanAdopted(NodeSpeeds measured, List<List<NodeId>> candidates) {
-        List<NodeId> present = leaders(candidates);
+    private void restartClocks(Duration now) {
+        contentAt = now;
+        justifiedAt = now;
+    }
+
+    private static boolean evenSharesWouldDo(NodeSpeeds speeds, List<NodeId> present, List<List<NodeId>> candidates) {
         List<NodeId> even = NodeSpeeds.ALIKE.leaders(candidates);
-        if (!adopted.equals(NodeSpeeds.ALIKE)
-                && measured.gain(present, even, candidates) >= 1
-                && !gainsClearly(measured, even, candidates)) {
-            return Optional.of(NodeSpeeds.ALIKE);
-        }
-        NodeSpeeds available = measured.scaling(
-                coordinator, 1 / (1 + COORDINATION * measured.relative().size()));
-        return Optional.of(available)
-                .filter(_ ->
-                        gainsClearly(measured, present, candidates) && gainsClearly(available, present, candidates));
+        return speeds.gain(present, even, candidates) >= 1 && !gainsClearly(speeds, even, candidates);
     }
 
     private static boolean gainsClearly(NodeSpeeds speeds, List<NodeId> present, List<List<NodeId>> candidates) {

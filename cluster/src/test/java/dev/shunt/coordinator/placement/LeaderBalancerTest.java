@@ -73,6 +73,12 @@ class LeaderBalancerTest {
     }
 
     @Test
+    void aNeighbourThatPausesForHalfAMinuteCostsNoSecondMove() {
+        assertThat(movesIn(200, node -> node.equals(SLOW) && second % 80 < 40 ? 0.5 : 1))
+                .isOne();
+    }
+
+    @Test
     void burstsMoveNothing() {
         assertThat(movesIn(300, node -> node.equals(SLOW) && second % 5 < 4 ? 0.4 : 1))
                 .isZero();
