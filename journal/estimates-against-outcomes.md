@@ -15,7 +15,8 @@ We saved each migration's plan, samples and files on a real node, and ran the mo
 | A first build's expressions are timed in the interpreter: 12 s for what is 1.1 s once warm | While a cluster is cold, expect a fifth. Bounds and paces still count all | `parcels`: 21.6 s became 18.4, against 16.3 |
 | A glance at 240 views drew 64 rows of a table | Up to 256, if few stores are sampled | `larkspur`: bytes were 0.7 and 4.3 times the outcome in two runs. With 256 rows the former became 0.95. The model took about as long |
 | Half of the time in epochs, and of all new upkeep, was taken from backfills | 35%, and half the upkeep. A bound assumes at least an eighth | Fitted to the run on forty machines, where backfills kept about four fifths of their speed. **Not run there again** |
-| One scan of 2.5 s narrowed the doubt from 6 to about 3.5 | A migration speaks only for those of up to twice its size | By arithmetic, that bound of 90 s becomes over 120 |
+| One scan of 2.5 s narrowed the doubt from 6 to about 3.5 | A migration speaks only for those of up to twice its size | On fifteen machines again, the bound held, but barely: 12 s expected, 79 at most, 69 taken |
+| That scan also made the cluster seem fast | One that writes under a thousandth of what it reads cannot raise the speed | Not run there again |
 | Only the largest partition was allowed for on a node | The spread of a sum of partitions, from the chance that two rows share one | By arithmetic, 17% of change 12's rows in place of 10% |
 | A merge could double a held version that was near its limit | Once it has grown by a quarter it counts twice | It now ends at 45% of `--max-disk` |
 

@@ -34,6 +34,16 @@ class SpeedTest {
     }
 
     @Test
+    void aScanCanShowThatTheClusterIsSlowButNotThatItIsFast() {
+        double guess = Speed.FIRST_GUESS.stepsPerSecond();
+
+        assertThat(Speed.learntFrom(List.of(migration(Phase.DONE, 3, ROWS, 0))).stepsPerSecond())
+                .isCloseTo(guess, withinPercentage(1));
+        assertThat(Speed.learntFrom(List.of(migration(Phase.DONE, 40, ROWS, 0))).stepsPerSecond())
+                .isLessThan(guess / 2);
+    }
+
+    @Test
     void onlyTheFirstWorkIsCold() {
         Speed warm = Speed.learntFrom(List.of(migration(Phase.DONE, 10, ROWS)));
         assertThat(Speed.learntFrom(List.of()).warmUpSeconds(10)).isPositive();
@@ -73,11 +83,15 @@ class SpeedTest {
     }
 
     private static MigrationReport migration(Phase phase, int seconds, long rowsDone) {
+        return migration(phase, seconds, rowsDone, 1);
+    }
+
+    private static MigrationReport migration(Phase phase, int seconds, long rowsDone, int writtenPerRow) {
         var estimate = new Estimate(
                 10,
                 60,
                 ROWS,
-                ROWS,
+                writtenPerRow * ROWS,
                 2 * COUNTED_BYTES,
                 0,
                 Estimate.Upkeep.NONE,
@@ -89,7 +103,7 @@ class SpeedTest {
                 phase,
                 "",
                 List.of(),
-                List.of(new TableWork("v", rowsDone, rowsDone, 0)),
+                List.of(new TableWork("v", rowsDone, writtenPerRow * rowsDone, 0)),
                 List.of(),
                 estimate,
                 0,

@@ -54,6 +54,8 @@ public record Speed(
     /** A migration speaks for others of up to so many times its size. */
     private static final double LARGEST_COMPARABLE = 2;
 
+    private static final double WRITTEN_BY_A_SCAN = 0.001;
+
     /** A shorter migration is mostly overhead. */
     private static final double LEAST_SECONDS_THAT_SHOW = 2;
 
@@ -68,7 +70,8 @@ public record Speed(
     }
 
     private static Speed learntFrom(List<MigrationReport> history, double coresPerShard) {
-        var rate = new Mean(coresPerShard * FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
+        double guess = coresPerShard * FIRST_GUESS.stepsPerSecond;
+        var rate = new Mean(guess, WEIGHT_OF_GUESS);
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
         double cold = FIRST_GUESS.coldSeconds;
         double shownDoubt = 0;
@@ -89,7 +92,8 @@ public record Speed(
                     overhead.add(Math.max(seconds - expectedWork, seconds / 2), 1);
                 } else {
                     double work = Math.max(seconds - overhead.value(), seconds / 3);
-                    rate.add(steps / work, Math.min(expectedWork, MOST_WEIGHT));
+                    double most = onlyScanned(report) ? Math.max(guess, rate.value()) : Double.POSITIVE_INFINITY;
+                    rate.add(Math.min(steps / work, most), Math.min(expectedWork, MOST_WEIGHT));
                 }
             }
         }
@@ -108,6 +112,12 @@ public record Speed(
         double known = Math.min(1, LARGEST_COMPARABLE * shownSteps / Math.max(1, stepsPerShard));
         double ofSize = FIRST_GUESS.doubt - (FIRST_GUESS.doubt - LEAST_DOUBT) * known;
         return new Speed(stepsPerSecond, overheadSeconds, coldSeconds, Math.max(doubt, ofSize), diskDoubt, shownSteps);
+    }
+
+    /** It can show that the cluster is slow, but not that it sorts, sends and saves rows quickly. */
+    private static boolean onlyScanned(MigrationReport report) {
+        return report.estimate().rowsWritten()
+                < WRITTEN_BY_A_SCAN * report.estimate().rowsRead();
     }
 
     /** One that says nothing of the speed, as it was paced or mostly expressions, still shows how far off an estimate can be. */
