@@ -123,6 +123,8 @@ class SystemTablesIT {
         """,
                 "SELECT relname FROM pg_class WHERE relname = ANY ('{\"totals\", sales}') ORDER BY 1",
                 "SELECT * FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname::text COLLATE \"C\"",
+                "SELECT typname, oid, typarray, oid::regtype::text, typdelim FROM pg_type t WHERE t.oid = 'int8'::regtype",
+                "SELECT typname FROM pg_type t WHERE t.oid = to_regtype('integer') OR t.oid = to_regtype('hstore')",
                 "SELECT count(pg_rating) FROM \"Shops\""
             })
     void queriesGiveWhatTheyDoInPostgres(String query) throws SQLException {

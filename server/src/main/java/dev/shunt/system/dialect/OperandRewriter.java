@@ -34,6 +34,7 @@ final class OperandRewriter {
             "like");
     private static final Map<String, String> TYPES = Map.of("oid", "bigint", "name", "text", "regproc", "text");
     private static final Set<String> OID_TYPES = Set.of("regclass", "regtype", "regnamespace");
+    private static final Set<String> OIDS_OF_TYPES = Set.of("oid", "atttypid");
     private static final Set<String> AFTER_A_TABLE = Set.of(
             "where",
             "group",
@@ -143,7 +144,7 @@ final class OperandRewriter {
             List<Piece> inside = rewrite(raw.pieces());
             List<String> arguments = (query ? List.of(inside) : Piece.items(inside))
                     .stream().map(Piece::join).toList();
-            call(name, arguments, inside);
+            call(name.equals("to_regtype") && followsOidEquals(1) ? "shunt_type" : name, arguments, inside);
         }
     }
 
@@ -248,8 +249,16 @@ final class OperandRewriter {
             drop(1);
             written.add(new Piece.Done(Oids.ofWritten(name)));
         } else {
-            written.add(Functions.require(type, takeOperand()));
+            String operand = takeOperand();
+            written.add(
+                    Functions.require(type.equals("regtype") && followsOidEquals(0) ? "shunt_type" : type, operand));
         }
+    }
+
+    /** A type is written as its name, unless it is compared with an OID. The last so many pieces are its own. */
+    private boolean followsOidEquals(int own) {
+        int end = written.size() - own;
+        return end > 1 && written.get(end - 1).is("=") && written.get(end - 2).isAny(OIDS_OF_TYPES);
     }
 
     private boolean isLiteral() {
