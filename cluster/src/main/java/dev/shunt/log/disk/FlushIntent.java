@@ -3,6 +3,7 @@ package dev.shunt.log.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.shunt.trace.files.DiskQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -93,7 +94,7 @@ public final class FlushIntent {
         try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
             channel.write(encode(span));
             if (flush) {
-                channel.force(false);
+                DiskQueue.OF_NODE.flushUrgently(() -> channel.force(false));
             }
             if (isNew) {
                 Durable.sync(file.getParent());

@@ -32,8 +32,9 @@ final class MergeJob implements AutoCloseable {
                 .pin(inputs().map(run -> ((FileRun) run).saved().file())
                         .distinct()
                         .toList()));
+        Runnable deferral = files.replica().checked().folder().deferral();
         results = CompletableFuture.completedFuture(null)
-                .thenApplyAsync(_ -> write(), executor)
+                .thenApplyAsync(_ -> write(deferral), executor)
                 .thenCompose(
                         runs -> files.sendAhead(runs.getFirst().saved().file()).thenApply(_ -> runs));
     }
@@ -42,14 +43,17 @@ final class MergeJob implements AutoCloseable {
         return merges.stream().flatMap(merge -> merge.runs().stream());
     }
 
-    private List<FileRun> write() {
+    private List<FileRun> write(Runnable deferral) {
         work.check();
         long bytes = merges.stream().mapToLong(Merge::bytes).sum();
         try {
             if (resources.mergingBytes().addAndGet(bytes) > resources.diskBytesForMerges()) {
                 throw new WorkFailure.DiskError("of a merge", new ReserveReachedException());
             }
-            try (NewFile file = files.create(pins, resources::checkRoomForTheLog)) {
+            try (NewFile file = files.create(pins, () -> {
+                deferral.run();
+                resources.checkRoomForTheLog();
+            })) {
                 var writer = new RunFileWriter(file);
                 merges.forEach(merge -> merge.writeTo(writer, work));
                 return writer.finish();

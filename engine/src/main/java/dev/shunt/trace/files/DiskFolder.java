@@ -160,6 +160,11 @@ public final class DiskFolder implements Folder {
         flush(path());
     }
 
+    @Override
+    public Runnable deferral() {
+        return DiskQueue.OF_NODE.deferral();
+    }
+
     private static void flush(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);

@@ -56,6 +56,11 @@ public interface Folder {
 
     void sync() throws IOException;
 
+    /** For work that becomes due now, and can be put off: what it is to run before each write. That waits while the disk holds writers up, but not for ever. */
+    default Runnable deferral() {
+        return () -> {};
+    }
+
     /** Lets go of whatever it keeps open. */
     default void close() {}
 }

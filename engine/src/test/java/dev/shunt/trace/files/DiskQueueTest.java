@@ -13,7 +13,26 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskQueueTest {
-    private final DiskQueue disk = new DiskQueue();
+    private static final long MILLISECOND = 1_000_000;
+
+    private long now;
+    private final DiskQueue disk = new DiskQueue(() -> now, nanos -> now += nanos);
+
+    @Test
+    void aMergePausesOnlyAfterASlowFlushOfTheLogAndNotForEver() throws IOException {
+        Runnable merge = disk.deferral();
+
+        assertThat(pauseAfterFlushOf(2, merge)).isZero();
+        assertThat(pauseAfterFlushOf(50, merge)).isBetween(100L, 1000L);
+        assertThat(pauseAfterFlushOf(10_000, merge)).isZero();
+    }
+
+    private long pauseAfterFlushOf(long millis, Runnable merge) throws IOException {
+        disk.flushUrgently(() -> now += millis * MILLISECOND);
+        long start = now;
+        merge.run();
+        return (now - start) / MILLISECOND;
+    }
 
     @Test
     void largeFlushesGoTwoAtATimeEvenAfterFailuresAndSmallOnesPassThem() throws Exception {
