@@ -21,6 +21,8 @@ large differences and runs made side by side. `TraceBenchmark` has 12M rows of 1
 No library was measured. Parquet and Arrow were ruled out in [engine-interfaces.md](engine-interfaces.md). JavaFastPFOR packs whole groups of integers, where a
 probe wants one, and Guava's Bloom filter touches several cache lines a key; both are from memory. We use the JDK's CRC32C and fastutil's merge sort.
 
+Filters and fences have since been [paged through a bounded cache](state-beyond-the-heap.md).
+
 ## Mapping against `pread`
 Commit `750dad02` has `pread`, with a cache of blocks.
 
