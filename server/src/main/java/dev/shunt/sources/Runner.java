@@ -66,6 +66,8 @@ final class Runner {
     private volatile Optional<ConnectorWatch> connector = Optional.empty();
 
     private volatile boolean stopped;
+    /** Why the last run stopped, if only time has ended the pause after it. */
+    private Optional<String> retried = Optional.empty();
 
     private Runner(String name, Database database, Register register, Supplier<List<Catalog.Writable>> widenedTables) {
         this.name = name;
@@ -204,6 +206,10 @@ final class Runner {
 
     private void runOnce(Register.Entry entry) {
         SourceRecord record = entry.record().orElseThrow();
+        // The tables of other sources can fill up in sight meanwhile.
+        var status = new RunStatus(retried.filter(_ -> record.revision() == revision
+                && record.spec().kafka().flatMap(SourceSpec.Kafka::connector).isPresent()));
+        retried = Optional.empty();
         if (record.revision() != revision) {
             show(STARTING);
             revision = record.revision();
@@ -221,7 +227,8 @@ final class Runner {
         List<Catalog.Writable> filled = toFill(record.spec());
         Consumer<Halt> pause = halt -> pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
         try (var watch = ConnectorWatch.start(register, name, record, catalog);
-                var sink = new Sink(database, register, entry, () -> toFill(record.spec()), this::show)) {
+                var sink = new Sink(
+                        database, register, entry, () -> toFill(record.spec()), report -> show(status.of(report)))) {
             connector = Optional.of(watch);
             sink.claim();
             read(record, sink);
@@ -248,14 +255,15 @@ final class Runner {
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
-        await(
-                pause,
-                () -> register.read(name)
-                                .record()
-                                .filter(record -> record.revision() == revision)
-                                .isEmpty()
-                        || !widenedTables.get().equals(widened)
-                        || !database.recentCatalog().tables().equals(catalog.tables()));
+        BooleanSupplier hasChanged = () -> register.read(name)
+                        .record()
+                        .filter(record -> record.revision() == revision)
+                        .isEmpty()
+                || !widenedTables.get().equals(widened)
+                || !database.recentCatalog().tables().equals(catalog.tables());
+        await(pause, hasChanged);
+        retried = Optional.ofNullable(halt.getMessage())
+                .filter(_ -> halt.state() == State.STOPPED && !hasChanged.getAsBoolean());
     }
 
     private void show(ReaderActivity next) {
