@@ -4,6 +4,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.cli.Help.Topic;
 import dev.shunt.cli.change.ApplyCommand;
 import dev.shunt.cli.change.CancelCommand;
+import dev.shunt.cli.change.ImportCommand;
 import dev.shunt.cli.change.PlanCommand;
 import dev.shunt.cli.change.PromoteCommand;
 import dev.shunt.cli.change.RebuildCommand;
@@ -64,7 +65,8 @@ public final class Main {
                     PromoteCommand.class,
                     CancelCommand.class,
                     RevertCommand.class,
-                    RebuildCommand.class),
+                    RebuildCommand.class,
+                    ImportCommand.class),
             new Topic(
                     "Look at it",
                     StatusCommand.class,

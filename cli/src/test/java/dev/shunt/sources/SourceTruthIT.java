@@ -63,6 +63,53 @@ class SourceTruthIT {
         }
     }
 
+    @Test
+    void tablesThatAreImportedEqualTheirOrigins(@TempDir Path graph) throws Exception {
+        try (var upstream = new Upstream()) {
+            upstream.execute(TABLES + """
+                    CREATE TYPE mood AS ENUM ('a b'); CREATE DOMAIN price AS NUMERIC(9, 2);
+                    CREATE TABLE "Odd" ("order" INT, "Day" DATE, "unitPrice" price NOT NULL, moods mood[], raw BYTEA, host INET,
+                        cash MONEY, at TIMESTAMPTZ(3), code CHAR(2), twice INT GENERATED ALWAYS AS (2 * "order") STORED,
+                        PRIMARY KEY ("Day", "order"));
+                    INSERT INTO "Odd" VALUES (1, '2026-01-02', 1.5, '{a b}', 'x', '::1', 2, '2026-01-02 03:04:05.678', 'ab');
+                    CREATE TABLE log AS SELECT 1 AS n""");
+            Files.writeString(graph.resolve("graph.sql"), GRAPH);
+            Files.writeString(graph.resolve("shunt.toml"), """
+                    [sources.db]
+                    tables = { "raw.odd" = '"Odd"', log = "log", orders = "orders" }
+                    columns."raw.odd".unit_price = "unitPrice"
+                    postgres = { url = "%s", user = "postgres", publication = "everything" }""".formatted(upstream.url()));
+
+            assertThat(runImport("other", graph).err()).contains("PostgreSQL source other");
+            assertThat(runImport("db", graph).err()).contains("log needs a primary key");
+            upstream.execute("ALTER TABLE log ADD PRIMARY KEY (n)");
+            assertThat(runImport("db", graph).out()).hasLineCount(2);
+            assertThat(runImport("db", graph).out()).contains("has all the tables");
+            assertThat(graph.resolve("raw.odd.sql")).content().contains("unit_price numeric(9,2) NOT NULL");
+
+            LocalCluster.Result applied = rig.cluster.shunt("apply", graph.toString(), "--yes");
+            assertThat(applied.exit()).as(applied.err()).isZero();
+            rig.awaitRows("TABLE raw.odd", "1 2026-01-02 1.50 {\"a b\"} \\x78 ::1 2.00 2026-01-02 03:04:05.678+00 ab");
+            rig.awaitSame(upstream, "TABLE log");
+        } finally {
+            rig.forgetAll();
+            rig.cluster.apply(GRAPH, "--allow-data-loss");
+        }
+    }
+
+    @Test
+    void aTableWithoutAKeyStopsTheSourceByName() throws Exception {
+        try (var upstream = new Upstream()) {
+            upstream.execute("CREATE TABLE keyless (n INT)");
+            rig.cluster.apply(GRAPH + "CREATE TABLE keyless (n INT);");
+            rig.declare(Map.of("db", upstream.source(Optional.empty(), "keyless")));
+            rig.await("db", State.STOPPED, "keyless needs a primary key");
+        } finally {
+            rig.forgetAll();
+            rig.cluster.apply(GRAPH, "--allow-data-loss");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aServerThatGoesBackToAnOlderCopyStopsTheSourceThoughItHasWrittenPastThePosition(boolean promoted)
@@ -227,5 +274,12 @@ class SourceTruthIT {
     private static void follow(Upstream upstream) {
         declare(upstream);
         rig.await("source", State.STREAMING, "");
+    }
+
+    private static LocalCluster.Result runImport(String source, Path graph) {
+        return LocalCluster.run(
+                folder,
+                Map.of(),
+                List.of(Path.of("shunt").toAbsolutePath().toString(), "import", source, graph.toString()));
     }
 }

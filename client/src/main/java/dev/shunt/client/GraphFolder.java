@@ -17,6 +17,15 @@ public final class GraphFolder {
     private GraphFolder() {}
 
     public static List<SourceFile> read(Path folder) throws IOException {
+        List<SourceFile> sources = readAny(folder);
+        if (sources.isEmpty()) {
+            throw new IOException("there is no .sql file below " + folder);
+        }
+        return sources;
+    }
+
+    /** The same, but there may be none. */
+    public static List<SourceFile> readAny(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new IOException(folder + " is not a folder");
         }
@@ -27,9 +36,6 @@ public final class GraphFolder {
                     .toList()) {
                 sources.add(new SourceFile(folder.relativize(file).toString(), textOf(file)));
             }
-        }
-        if (sources.isEmpty()) {
-            throw new IOException("there is no .sql file below " + folder);
         }
         return sources;
     }

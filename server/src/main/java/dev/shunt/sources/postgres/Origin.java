@@ -83,13 +83,25 @@ record Origin(
             WHERE relkind <> 'p' AND (relkind <> 'r' OR relpersistence <> 'p'
                 OR relreplident <> 'f' AND key <> (SELECT key FROM keys WHERE oid = ?::oid))""".formatted(IS_IDENTITY);
 
-    static Origin find(Server server, String name, Target target) throws SQLException {
+    /** Its row of {@link #TABLE}, which begins with its OID. */
+    static String[] published(Server server, String name) throws SQLException {
         List<String[]> found = server.query(TABLE, server.publication(), tableIn(name));
         if (found.isEmpty()) {
             throw Halt.stopped(
                     "the server has no publication %s with a table %s".formatted(server.publication(), name));
         }
-        String[] table = found.getFirst();
+        return found.getFirst();
+    }
+
+    static List<String> sentColumns(Server server, String[] published) throws SQLException {
+        return server.query(COLUMNS, published[3], published[0]).stream()
+                .filter(column -> column[1].equals("t"))
+                .map(column -> column[0])
+                .toList();
+    }
+
+    static Origin find(Server server, String name, Target target) throws SQLException {
+        String[] table = published(server, name);
         if (!table[4].equals("t")) {
             throw Halt.stopped(
                     "publication %s must publish insert, update, delete and truncate".formatted(server.publication()));
@@ -99,6 +111,9 @@ record Origin(
                     ("other tables inherit from %1$s, and their changes are not sent as its own; declare it as"
                                     + " \"ONLY %1$s\", follow each of them too, and unite them in a view")
                             .formatted(name));
+        }
+        if (target.hasRowId()) {
+            throw lacksKey(target.name(), name);
         }
         List<String[]> onServer = server.query(COLUMNS, table[3], table[0]);
         Match match = match(onServer, name, target.matcher());
@@ -130,6 +145,12 @@ record Origin(
         for (String[] table : server.query(TABLE, server.publication(), tableIn(name))) {
             var _ = match(server.query(COLUMNS, table[3], table[0]), name, matcher);
         }
+    }
+
+    static Halt lacksKey(String table, String name) {
+        return Halt.stopped(
+                "%s needs a primary key to follow %s, which must have the same as its key or replica identity, and not deferrable"
+                        .formatted(table, onServer(name)));
     }
 
     private static Match match(List<String[]> onServer, String name, ColumnMatcher matcher) {
